@@ -22,11 +22,18 @@ spec:
           volumeMounts:
             - {name: socket, mountPath: /run/tidepool}
             - {name: data, mountPath: /data}
+        - name: copy-dmi-uuid # Only root can read it, and it proves a reboot to the node.
+          image: tidepool
+          command: [sh, -c, "cat /sys/class/dmi/id/product_uuid > /dmi/product_uuid || true"]
+          securityContext: {runAsUser: 0}
+          volumeMounts:
+            - {name: dmi, mountPath: /dmi}
       containers:
         - name: node
           image: tidepool
           env:
             - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
+            - {name: CREDENTIALS_DIRECTORY, value: /dmi}
           args: [node, --config, /config/node.toml, --listen, "$(HOST_IP):7500"]
           readinessProbe: {tcpSocket: {port: 7500}}
           resources: {requests: {cpu: "4", memory: 34Gi}}
@@ -35,7 +42,9 @@ spec:
             - {name: credentials, mountPath: /credentials}
             - {name: socket, mountPath: /run/tidepool}
             - {name: data, mountPath: /data}
+            - {name: dmi, mountPath: /dmi}
       volumes:
+        - {name: dmi, emptyDir: {}}
         - {name: config, configMap: {name: config}}
         - {name: credentials, secret: {secretName: node-credentials, defaultMode: 0440}}
         - {name: socket, hostPath: {path: /run/tidepool, type: DirectoryOrCreate}}

@@ -29,8 +29,7 @@ void BootHistory::ImportHistory(const wire::HostPinsT& saved) {
   if (boot_id != ids.back()) ids.push_back(boot_id);
   if (ids.size() > kMaxBootCount) ids.erase(ids.begin());
   is_decided_ = ids.size() == 1;
-  // Earlier releases saved no machine.
-  if (!is_decided_ && !saved.machine.empty() && saved.machine != history_.machine)
+  if (!is_decided_ && (history_.machine.empty() || saved.machine != history_.machine))
     ForgetEarlierBoots();
 }
 
@@ -49,7 +48,8 @@ bool BootHistory::RecordHeartbeatReply(TimePoint time, bool is_name_shared) {
 
 void BootHistory::ForgetEarlierBoots() {
   LogWarning("state_directory may be another machine's, so the pins of its earlier boots are kept",
-             {{"node", history_.host}, {"machine", history_.machine}});
+             {{"node", history_.host},
+              {"machine", history_.machine.empty() ? "no readable DMI UUID" : history_.machine}});
   history_.boot_ids.erase(history_.boot_ids.begin(), history_.boot_ids.end() - 1);
   is_decided_ = true;
 }

@@ -13,7 +13,8 @@ namespace tidepool {
 // machine, and no other node has sent heartbeats under that name for some seconds.
 class BootHistory {
  public:
-  // `machine` is a description of the machine that a reboot does not change.
+  // `machine` is a description that a reboot keeps and a copy of the disks does not. If it is
+  // empty, no other boot counts as ended.
   BootHistory(std::string node_name, std::string machine, std::string boot_id);
 
   // `saved` is a durable ExportHistory(), written before any pin of its boot was used.

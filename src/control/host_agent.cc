@@ -22,9 +22,10 @@ constexpr Duration kPinSynchronizationInterval = 10s;
 constexpr Duration kSaveTimeout = 1s;
 
 std::string DescribeMachine(const HostAgentOptions& options) {
-  return std::format("{}/{}",
-                     ParseHostPort(options.member.addresses.front()).value_or(HostPort{}).host,
-                     options.processes->GetMachineId());
+  const std::string uuid = options.processes->GetMachineId();
+  if (uuid.empty()) return {};
+  return std::format(
+      "{}/{}", ParseHostPort(options.member.addresses.front()).value_or(HostPort{}).host, uuid);
 }
 
 class HostAgentImpl final : public HostAgent {
@@ -48,7 +49,8 @@ class HostAgentImpl final : public HostAgent {
                     std::bind_front(&HostAgentImpl::HandleHeartbeatReply, this)) {}
 
   Task<> LoadAndStart() {
-    service_.set_is_cache_node(true);
+    // The service may refuse this node's certificate and accept that of its client.
+    service_.set_is_bypassable(true);
     boot_history_.ImportHistory(co_await boot_file_.Load<wire::HostPinsT>());
     std::ignore = co_await markers_.Refresh();
     pins_.ImportState(co_await pin_file_.Load<wire::HostPinsT>(), markers_);
@@ -81,6 +83,12 @@ class HostAgentImpl final : public HostAgent {
     RegisterControlMethod(server, kUnsharePin, [this](wire::PinQueryT pin, const PeerIdentity&) {
       return HandleUnshare(std::move(pin));
     });
+    RegisterControlMethod(
+        server, kCheckPin,
+        [this](wire::PinQueryT pin, const PeerIdentity&) -> Task<Result<wire::EmptyT>> {
+          if (pins_.IsKnownPin(pin.name)) co_return wire::EmptyT{};
+          co_return MakeMissingPinError(pin.dataset, pin.name);
+        });
     RegisterControlMethod(server, kReleaseProcessPins,
                           std::bind_front(&HostAgentImpl::HandleRelease, this));
     RegisterControlMethod(

@@ -22,11 +22,11 @@ constexpr Duration kRecoveryTimeout = 3s;
 constexpr Duration kUnboundedCallTimeout = 24h * 30;
 
 // Every other method may change the service's state.
-constexpr std::array kReadOnlyMethods = {kControlPing.GetId(),        kGetMembers.GetId(),
-                                         kListPins.GetId(),           kListDatasets.GetId(),
-                                         kListVersions.GetId(),       kGetClusterStatus.GetId(),
-                                         kDescribeCluster.GetId(),    kProbeSource.GetId(),
-                                         kPrepareHostRelease.GetId(), kIdentifyCluster.GetId()};
+constexpr std::array kReadOnlyMethods = {
+    kControlPing.GetId(),     kGetMembers.GetId(),   kListPins.GetId(),
+    kListDatasets.GetId(),    kListVersions.GetId(), kGetClusterStatus.GetId(),
+    kDescribeCluster.GetId(), kProbeSource.GetId(),  kPrepareHostRelease.GetId(),
+    kIdentifyCluster.GetId(), kCheckPin.GetId()};
 
 Error MakeRetryable(Error error) {
   if (!error.IsRetryable()) error.code = ErrorCode::kUnavailable;
@@ -76,10 +76,6 @@ class FailedAttempts {
 
 bool IsServing(const Result<wire::ClusterIdentityT>& reply) {
   return reply && !reply->cluster_id.empty();
-}
-
-bool HasAddresses(const Result<wire::ClusterIdentityT>& reply) {
-  return reply && !reply->metadata.empty();
 }
 
 Status CompareIdentities(const std::vector<Address>& addresses,
@@ -150,7 +146,8 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
       co_return failures.ConvertServiceError(reply.error());
     if (server_index_ == index) server_index_ = (index + 1) % addresses_.size();
     failures.Add(index, reply.error(), *may_have_reached_server);
-    if (const auto refusal = failures.FindFinalRefusal(addresses_.size()))
+    if (const auto refusal = failures.FindFinalRefusal(addresses_.size());
+        refusal && !is_bypassable_)
       co_return std::unexpected(*refusal);
     // The first attempt of an unbounded call may have worked for any time before its server failed.
     if (!is_bounded && ping_timeout == kInitialPingTimeout &&
@@ -246,9 +243,7 @@ Task<Status> MetaChannel::ResolveClusterId(Duration timeout, Duration ping_timeo
   }
   const size_t known_count = std::ranges::count_if(
       addresses_, [&](const Address& address) { return known_addresses.contains(address); });
-  const bool has_majority = 2 * known_count > addresses_.size();
-  const bool is_resolved = has_majority || (2 * known_count == addresses_.size() &&
-                                            std::ranges::none_of(*replies, HasAddresses));
+  const bool is_resolved = 2 * known_count > addresses_.size();
   // Only a server without a cluster accepts a call that names none.
   const auto is_usable = [&](const Identity& reply) {
     return reply && IsServing(reply) == is_resolved;
@@ -266,7 +261,7 @@ Task<Status> MetaChannel::ResolveClusterId(Duration timeout, Duration ping_timeo
   if (!is_resolved) co_return {};
   cluster_id_ = identity.cluster_id;
   epoch_id_ = identity.epoch_id;
-  if (!has_majority || (addresses_.size() == 1 && !is_cache_node_)) co_return {};
+  if (addresses_.size() == 1) co_return {};
   // Each server can then vouch for the others, and so serve new clients alone.
   co_return co_await ForEachConcurrently(
       replies->size(), replies->size(), [&](size_t index) -> Task<Status> {

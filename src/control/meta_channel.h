@@ -37,8 +37,8 @@ class MetaChannel {
   [[nodiscard]] const std::string& epoch_id() const { return epoch_id_; }
   // An empty `cluster_id` makes the next call resolve it again.
   void set_cluster_id(std::string cluster_id) { cluster_id_ = std::move(cluster_id); }
-  // A cache node also reports a list of one address, which shows that its cluster has no other.
-  void set_is_cache_node(bool is_cache_node) { is_cache_node_ = is_cache_node; }
+  // Makes a refused connection a retryable error, for a caller that then takes another route.
+  void set_is_bypassable(bool is_bypassable) { is_bypassable_ = is_bypassable; }
 
  private:
   using Identity = Result<wire::ClusterIdentityT>;
@@ -56,8 +56,7 @@ class MetaChannel {
   // Returns each server's answer. Fails if two of them serve different catalogs.
   Task<Result<std::vector<Identity>>> IdentifyServers(Duration timeout, Duration ping_timeout);
   // Sets the cluster id if a majority of the addresses are known to be of one cluster, so that a
-  // wrong address cannot decide. Half suffice for a catalog that knows no address yet. Fails if no
-  // server can take the call.
+  // wrong address cannot decide. Fails if no server can take the call.
   Task<Status> ResolveClusterId(Duration timeout, Duration ping_timeout);
   // Precedes the first call to a server that did not take part in ResolveClusterId().
   Task<Status> VerifyServer(size_t index, Duration timeout, Duration ping_timeout);
@@ -71,7 +70,7 @@ class MetaChannel {
   std::vector<Address> addresses_;
   Duration retry_timeout_;
   bool resolves_cluster_id_;
-  bool is_cache_node_ = false;
+  bool is_bypassable_ = false;
   size_t server_index_ = 0;
   std::string cluster_id_;
   std::string epoch_id_;

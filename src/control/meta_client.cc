@@ -7,7 +7,10 @@
 #include <set>
 #include <utility>
 
+#include "base/log.h"
+#include "base/units.h"
 #include "control/cluster_identity.h"
+#include "control/lost_pin_monitor.h"
 #include "control/member_cache.h"
 #include "control/pin_session.h"
 
@@ -165,6 +168,15 @@ MetaClient::MetaClient(Runtime& runtime, RpcClient& rpc, MetaClientOptions optio
   if (!options_.node.empty()) {
     node_ = std::make_unique<MetaChannel>(runtime, rpc, std::vector{options_.node}, 0s,
                                           /*resolves_cluster_id=*/false);
+    node_->set_is_bypassable(true);
+    const auto open_version = [this](wire::PinGroupT request) -> Task<Result<ReadPlan>> {
+      request.holders = {MakeHolder()};
+      bool use_node = true;
+      co_return co_await OpenExisting(request, use_node);
+    };
+    lost_pins_ = std::make_unique<LostPinMonitor>(
+        runtime.clock(), *node_, *service_,
+        LostPinMonitor::Callbacks{open_version, std::bind_front(&MetaClient::Close, this)});
   }
 }
 
@@ -242,7 +254,9 @@ Task<Result<ReadPlan>> MetaClient::SharePin(wire::PinGroupT request) {
   }
   reply->pin += std::format("{}{}", kShareSeparator, ++share_count_);
   const Result<ReadPlan> plan = co_await MakeLocalPlan(*std::move(reply));
-  if (plan) shared_pins_[plan->pin] = *std::move(marker);
+  if (!plan) co_return plan;
+  shared_pins_[plan->pin] = *std::move(marker);
+  lost_pins_->AddPin(*plan, request.parent_pin);
   co_return plan;
 }
 
@@ -303,6 +317,7 @@ Task<Result<ReadPlan>> MetaClient::OpenThroughNode(wire::PinGroupT request) {
   const Result<ReadPlan> plan = co_await MakeLocalPlan(*std::move(reply));
   if (!plan) co_return plan;
   abandon_open.set_active(false);
+  lost_pins_->AddPin(*plan, plan->pin);
   NodePin& pin = node_pins_[plan->pin] = {.open_id = open_id};
   // Without the marker, a restarted node asks the metadata service before it shares the pin.
   if (options_.processes != nullptr) {
@@ -369,6 +384,16 @@ Task<> MetaClient::SynchronizeDirectPins() {
 }
 
 Task<Status> MetaClient::Close(std::string dataset, std::string pin) {
+  const auto replacement = lost_pins_ ? lost_pins_->RemovePin(pin) : std::nullopt;
+  if (!replacement) co_return co_await ClosePin(std::move(dataset), std::move(pin));
+  // A node that has returned with its state holds the lost pin again.
+  std::vector<Task<Status>> closes;
+  closes.push_back(ClosePin(dataset, std::move(pin)));
+  closes.push_back(Close(dataset, *replacement));
+  co_return (co_await WhenAll(std::move(closes))).back();
+}
+
+Task<Status> MetaClient::ClosePin(std::string dataset, std::string pin) {
   if (const size_t separator = pin.find(kShareSeparator); separator != std::string::npos) {
     if (shared_pins_.erase(pin) == 0) co_return {};
     // If this fails, the node finds by itself that the marker is gone.
@@ -610,9 +635,16 @@ Task<Result<CollectionReport>> MetaClient::CollectGarbage(bool is_dry_run) {
 Task<Result<RecoveryReport>> MetaClient::Recover(bool accepts_loss) {
   // Only this loop renews the epoch, so a delayed duplicate does not recover a second time.
   Result<wire::RecoverReplyT> reply = wire::RecoverReplyT{.epoch_number = 0};
-  while (reply && reply->epoch_number)
+  while (reply && reply->epoch_number) {
+    if (reply->lease_wait_ms != 0) {
+      LogWarning(
+          "unless it is refused, the recovery waits until no metadata node of the earlier etcd "
+          "can hold a lease on the source",
+          {{"wait", FormatDuration(std::chrono::milliseconds(reply->lease_wait_ms))}});
+    }
     reply = co_await service_->Call(
         kRecoverCatalog, {.epoch_number = reply->epoch_number, .accepts_loss = accepts_loss});
+  }
   if (!reply) co_return std::unexpected(reply.error());
   co_return RecoveryReport{reply->dataset_count, reply->version_count, reply->named_pin_count};
 }

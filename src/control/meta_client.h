@@ -17,6 +17,7 @@
 
 namespace tidepool {
 
+class LostPinMonitor;
 class MemberCache;
 class MetaChannel;
 class PinSession;
@@ -146,6 +147,8 @@ class MetaClient {
   // Returns only if it succeeds.
   Task<Result<ReadPlan>> SharePinWhenNodeReturns(const wire::PinGroupT& request);
   Task<Result<ReadPlan>> MakeLocalPlan(wire::LocalOpenReplyT reply);
+  // Closes `pin` without its replacement.
+  Task<Status> ClosePin(std::string dataset, std::string pin);
   // Releases `pin` even if processes share it.
   Task<Status> ReleaseProcessPin(std::string dataset, std::string pin);
   // Both clear `use_node` if the node fails, and continue without it.
@@ -181,6 +184,8 @@ class MetaClient {
   uint64_t marker_id_ = 0;
   TaskGroup abandon_reporter_;
   TaskGroup tasks_;
+  // Null without a node. It is destroyed first, because a cancelled open uses the other members.
+  std::unique_ptr<LostPinMonitor> lost_pins_;
 };
 
 }  // namespace tidepool

@@ -265,6 +265,12 @@ void PinSession::ImportState(wire::HostPinsT state, const PinMarkers& markers) {
   std::erase_if(unconfirmed_pins_, std::bind_front(&PinMarkers::HasHolder, &markers));
 }
 
+bool PinSession::IsKnownPin(const std::string& pin) const {
+  const std::optional<ProcessPinName> name = ParseProcessPinName(pin);
+  return name && (groups_.contains(name->group_id) || name->group_id.starts_with(id_prefix_) ||
+                  settled_groups_.Contains(name->group_id));
+}
+
 const wire::VersionT* PinSession::FindVersion(const std::string& pin) const {
   const std::optional<ProcessPinName> name = ParseProcessPinName(pin);
   if (!name || FindHolder(pin) == nullptr || unconfirmed_pins_.contains(pin)) return nullptr;

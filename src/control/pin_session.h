@@ -63,6 +63,8 @@ class PinSession {
   void set_boot_ids(std::vector<std::string> boot_ids) { options_.boot_ids = std::move(boot_ids); }
 
   [[nodiscard]] const wire::HolderT* FindHolder(const std::string& pin) const;
+  // Returns whether the session holds `pin`, or has held it.
+  [[nodiscard]] bool IsKnownPin(const std::string& pin) const;
   // Returns the read plan of `pin`. It is null unless the session holds the pin, has opened its
   // version before, and knows of neither a release nor the loss of its owner's permission.
   [[nodiscard]] const wire::VersionT* FindVersion(const std::string& pin) const;

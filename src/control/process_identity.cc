@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <charconv>
 #include <csignal>
+#include <cstdlib>
 #include <format>
 #include <fstream>
 #include <ranges>
@@ -91,6 +92,16 @@ std::string ReadBootId() {
   return boot_id;
 }
 
+// SMBIOS reports a missing UUID as all zeros or all ones.
+std::string ReadProductUuid(const std::string& directory) {
+  constexpr size_t kUuidLength = 36;
+  std::string uuid;
+  std::ifstream(directory + "/product_uuid") >> uuid;
+  const bool is_present =
+      uuid.size() == kUuidLength && uuid.find_first_not_of("0fF-") != std::string::npos;
+  return is_present ? uuid : "";
+}
+
 class SystemProcessTable final : public ProcessTable {
  public:
   [[nodiscard]] ProcessIdentity GetOwnIdentity() const override {
@@ -99,9 +110,10 @@ class SystemProcessTable final : public ProcessTable {
   }
 
   [[nodiscard]] std::string GetMachineId() const override {
-    std::string machine_id;
-    std::ifstream("/etc/machine-id") >> machine_id;
-    return machine_id;
+    // Only root can read the kernel's file, so a service manager passes it as a credential.
+    const char* directory = secure_getenv("CREDENTIALS_DIRECTORY");
+    const std::string uuid = directory == nullptr ? "" : ReadProductUuid(directory);
+    return uuid.empty() ? ReadProductUuid("/sys/class/dmi/id") : uuid;
   }
 
   [[nodiscard]] std::optional<ProcessIdentity> FindProcess(int32_t pid) const override {

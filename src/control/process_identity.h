@@ -29,7 +29,7 @@ class ProcessTable {
   virtual ~ProcessTable() = default;
 
   [[nodiscard]] virtual ProcessIdentity GetOwnIdentity() const = 0;
-  // Returns the id of machine-id(5), or an empty string on a system without one.
+  // Returns the firmware's (DMI) UUID, which no disk image contains, or "" if it is unreadable.
   [[nodiscard]] virtual std::string GetMachineId() const { return {}; }
   // `pid` is in the caller's PID namespace.
   [[nodiscard]] virtual std::optional<ProcessIdentity> FindProcess(int32_t pid) const = 0;

@@ -51,6 +51,8 @@ inline constexpr ControlMethod<wire::ReleaseRequestT, wire::EmptyT> kReleaseProc
 // The reply lists no pin if the request must be repeated with the reply's `release_count`.
 inline constexpr ControlMethod<wire::NamedPinRequestT, wire::PinListT> kCreateNamedPin{7};
 inline constexpr ControlMethod<wire::ClientActivityT, wire::EmptyT> kReportActivity{40};
+// Fails with kNotFound unless the server knows that the process pin exists or was released.
+inline constexpr ControlMethod<wire::PinQueryT, wire::EmptyT> kCheckPin{54};
 
 // Served by the host agent. The request has one holder.
 inline constexpr ControlMethod<wire::PinGroupT, wire::LocalOpenReplyT> kOpenLocally{3};

@@ -1,20 +1,14 @@
 #include "gateway/access_policy.h"
 
-#include <boost/asio/ip/address.hpp>
 #include <utility>
 
 #include "base/config.h"
 #include "client/client_config.h"
+#include "io/loopback.h"
 #include "tidepool/client.h"
 
 namespace tidepool {
 namespace {
-
-bool IsLoopbackHost(const std::string& host) {
-  boost::system::error_code error;
-  return ToLowercase(host) == "localhost" ||
-         boost::asio::ip::make_address(host, error).is_loopback();
-}
 
 // The port of a Host header is optional.
 bool IsLoopbackAuthority(std::string_view authority) {

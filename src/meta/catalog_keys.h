@@ -12,12 +12,8 @@ inline constexpr const char* kClusterKey = "tidepool/cluster";
 inline constexpr const char* kFencesPrefix = "tidepool/fences/";
 inline constexpr const char* kNodeFenceKey = "tidepool/fences/node";
 inline constexpr const char* kDirectFenceKey = "tidepool/fences/direct";
-// Written by a recovery into another etcd. See Takeover::NotifyOwner.
-inline constexpr const char* kClaimFenceKey = "tidepool/fences/claim";
 inline constexpr const char* kAbsentKey = "tidepool/absent";  // Never written.
 inline constexpr const char* kSourceIdentityKey = "tidepool/source-identity";
-// Rewritten by each metadata node that cannot read the roster. See takeover.h.
-inline constexpr const char* kSourceOutageKey = "tidepool/source-outage";
 inline constexpr const char* kMetadataAddressesKey = "tidepool/metadata-addresses";
 inline constexpr const char* kMemberHeadKey = "tidepool/member-head";
 

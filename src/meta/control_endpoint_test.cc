@@ -220,9 +220,11 @@ TEST_F(ControlEndpointTest, RecoveryRefusesAnyEndpointOfARunningCluster) {
 TEST_F(ControlEndpointTest, RecoveryRefusesAnEndpointOfAStoppedCluster) {
   simulator.RunFor(2s);
   StopMetas();
+  config.etcd.endpoints = {"other:2379"};
   const auto report = Run(StartOtherCluster(CopyFirstEndpoint()).Recover());
   ASSERT_THAT(report, FailsWith(ErrorCode::kConflict));
   EXPECT_THAT(report.error().message, HasSubstr("another first endpoint"));
+  config.etcd.endpoints = {kEtcdEndpoint};
   StartMetas();
   EXPECT_EQ(Publish("e"), 5);
 }
@@ -232,7 +234,12 @@ TEST_F(ControlEndpointTest, CatalogAndFirstEndpointCanMoveTogether) {
   StopMetas();
   other_etcd.Restart(etcd.data);
   config.etcd.endpoints = {"other:2379"};
-  EXPECT_THAT(Run(StartOtherCluster(CopyFirstEndpoint()).DeleteVersion(kDataset, 3)), IsOk());
+  MetaClient& moved = StartOtherCluster(CopyFirstEndpoint());
+  EXPECT_THAT(Run(moved.DeleteVersion(kDataset, 3)), FailsWith(ErrorCode::kUnavailable));
+  // The other endpoints cannot tell this from a staging copy.
+  EXPECT_THAT(Run(moved.Recover()), FailsWith(ErrorCode::kConflict));
+  Require(moved.Recover(/*accepts_loss=*/true));
+  EXPECT_THAT(Run(moved.DeleteVersion(kDataset, 3)), IsOk());
 }
 
 TEST_F(ControlEndpointTest, CopiedCatalogDoesNotUseAnEndpointWithLaterChanges) {

@@ -192,7 +192,6 @@ Task<Result<CatalogReply>> EpochCatalog::Execute(CatalogTransaction transaction)
     for (const CatalogEntry& fence : reply->reads.back()) {
       if (fence.key == kNodeFenceKey) fences.node.second = fence.revision;
       if (fence.key == kDirectFenceKey) fences.direct.second = fence.revision;
-      if (fence.key == kClaimFenceKey) claim_revision_ = std::max(claim_revision_, fence.revision);
     }
     latest_fences_.AdvanceTo(fences);
     reply->reads.pop_back();
@@ -224,19 +223,8 @@ Task<Status> EpochCatalog::RaiseFence(bool is_direct) {
 }
 
 Task<Status> EpochCatalog::VerifyEpochIsCurrent() {
-  const Revision claim_revision = claim_revision_;
-  Status status = co_await roster_.Refresh();
-  if (status) status = co_await CheckRosterEpoch();
-  if (status) followed_claim_revision_ = std::max(followed_claim_revision_, claim_revision);
-  co_return status;
-}
-
-Task<Status> EpochCatalog::FollowClaimFence() {
-  if (followed_claim_revision_ == claim_revision_) co_return {};
-  const Status status = co_await VerifyEpochIsCurrent();
-  if (status) co_return {};
-  co_return MakeError(ErrorCode::kUnavailable, "another cluster may have taken over the source: {}",
-                      status.error().message);
+  if (Status status = co_await roster_.Refresh(); !status) co_return status;
+  co_return co_await CheckRosterEpoch();
 }
 
 Task<Status> EpochCatalog::CheckRosterEpoch() {

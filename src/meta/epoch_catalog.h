@@ -71,8 +71,6 @@ class EpochCatalog final : public Catalog {
   Task<Status> VerifyEpochIsCurrent();
   // The same for the cached roster.
   Task<Status> CheckRosterEpoch();
-  // Runs VerifyEpochIsCurrent() if a reply has shown kClaimFenceKey since its last success.
-  Task<Status> FollowClaimFence();
   // Afterwards, no read is older than the call, even if etcd serves stale reads.
   Task<Status> ExcludeStaleReads();
   // Tells every node whose transaction follows that the roster has fewer active sessions of a kind.
@@ -99,8 +97,6 @@ class EpochCatalog final : public Catalog {
   Revision latest_revision_ = 0;
   Generation latest_generation_ = 0;
   FencePositions latest_fences_;
-  Revision claim_revision_ = 0;
-  Revision followed_claim_revision_ = 0;
   std::string outdated_evidence_;
   Event ended_;
 };

@@ -21,6 +21,8 @@ constexpr Duration kSpaceCheckInterval = 1s;
 // A longer backfill continues in the background.
 constexpr Duration kStartupBackfillTimeout = 2s;
 constexpr Duration kBackfillRetryInterval = 5s;
+// On a full source, each attempt delays the deletions that free space.
+constexpr Duration kLeaseRecordRetryInterval = 1min;
 // The minimum covers the nodes that a restored roster omits.
 constexpr Duration kMinReportWait = 3 * kHeartbeatInterval;
 constexpr Duration kMaxReportWait = 10s;
@@ -40,12 +42,13 @@ Task<Status> EraseTombstones(DatasetStore& datasets, const DatasetState& state) 
 }  // namespace
 
 EpochServices::EpochServices(Runtime& runtime, const MetaConfig& config, CatalogClient& etcd,
-                             SourceStore& source, EpochRecord epoch)
+                             SourceStore& source, EpochRecord epoch, BootClock boot_clock)
     : context{.runtime = runtime,
               .config = config,
               .source = source,
               .etcd = etcd,
-              .initial_epoch = std::move(epoch)} {}
+              .initial_epoch = std::move(epoch),
+              .boot_clock = std::move(boot_clock)} {}
 
 Task<Status> EpochServices::Start(UsedNumbers used_numbers) {
   Status status = co_await context.catalog.VerifyEpochIsCurrent();
@@ -59,10 +62,15 @@ Task<Status> EpochServices::Start(UsedNumbers used_numbers) {
   if (!status) co_return status;
   std::ignore =
       co_await WithTimeout(context.runtime.clock(), kStartupBackfillTimeout, BackfillSource());
-  status = co_await membership.Refresh();
+  status = co_await context.lease.Renew();
+  if (status) status = co_await membership.Refresh();
   if (!status) co_return status;
   start_time_ = context.runtime.clock().Now();
   tasks_.Spawn(membership.MaintainList());
+  tasks_.Spawn([this]() -> Task<> {
+    while (!co_await context.lease.RecordDuration())
+      co_await context.runtime.clock().Sleep(kLeaseRecordRetryInterval);
+  });
   if (!is_backfilled_) {
     tasks_.Spawn(
         RunPeriodically("backfill", kBackfillRetryInterval, [this] { return BackfillSource(); }));
@@ -76,8 +84,8 @@ Task<Status> EpochServices::Start(UsedNumbers used_numbers) {
   tasks_.Spawn(RunPeriodically("etcd process check", kRoundCheckInterval, [this]() -> Task<Status> {
     co_return DiscardValue(co_await rounds.CheckRound());
   }));
-  tasks_.Spawn(
-      RunPeriodically("roster poll", kRosterPollInterval, [this] { return PollRoster(); }));
+  tasks_.Spawn(RunPeriodically("roster poll", kRosterPollInterval,
+                               [this] { return sessions.PollRoster(); }));
   for (size_t index = kControlEndpointIndex + 1; index < context.config.source.CountEndpoints();
        ++index) {
     tasks_.Spawn(RunPeriodically("endpoint poll", kRosterPollInterval, [this, index] {
@@ -108,13 +116,12 @@ Task<Status> EpochServices::CheckCatalogIsNotACopy() {
   const auto erased =
       co_await context.catalog.Execute({.deletes = {{.begin = kMetadataAddressesKey}}});
   if (!erased || !context.stamps.last_check()) co_return DiscardValue(erased);
-  LogInfo("etcd has moved, so this node asks whether another cluster uses the source");
-  const wire::RosterT roster = context.roster.current().header;
-  Status status = co_await takeover.RequestEndpoints(/*is_serving=*/false);
-  if (GetErrorCode(status) != ErrorCode::kConflict)
-    status = co_await takeover.CheckOwnerCatalogIsGone(roster);
-  if (GetErrorCode(status) != ErrorCode::kConflict)
-    status = co_await takeover.CheckEndpointsMatch(/*allows_move=*/true);
+  const std::vector<Address> endpoints = context.roster.current().header.round_endpoints;
+  if (!endpoints.empty() && AreDisjoint(endpoints, context.config.etcd.endpoints))
+    co_return co_await context.catalog.MarkOutdated(
+        std::format("etcd has moved from {::s}", endpoints));
+  LogInfo("etcd.endpoints has changed, so this node asks whether another cluster uses the source");
+  const Status status = co_await takeover.RequestEndpoints(/*is_serving=*/false);
   // Only a refusal prevents the start: a node must also start while the source is full.
   if (GetErrorCode(status) != ErrorCode::kConflict) co_return {};
   co_return co_await context.catalog.MarkOutdated("it is a copy: " + status.error().message);
@@ -228,15 +235,6 @@ bool EpochServices::IsAwaitingReports() const {
   };
   return elapsed < kMinReportWait ||
          std::ranges::any_of(roster.sessions | std::views::values, is_reporting);
-}
-
-Task<Status> EpochServices::PollRoster() {
-  const Status status = co_await sessions.PollRoster();
-  failed_poll_count_ = status ? 0 : failed_poll_count_ + 1;
-  // Only its revision counts: see Takeover::CheckOwnerReachesSource.
-  const CatalogEntry outage{kSourceOutageKey, "1"};
-  if (failed_poll_count_ >= 2) std::ignore = co_await context.catalog.Execute({.puts = {outage}});
-  co_return status;
 }
 
 Task<Status> EpochServices::RollForwardAll() {

@@ -22,7 +22,7 @@ inline constexpr Duration kTombstoneLifetime = 10min;
 class EpochServices {
  public:
   EpochServices(Runtime& runtime, const MetaConfig& config, CatalogClient& etcd,
-                SourceStore& source, EpochRecord epoch);
+                SourceStore& source, EpochRecord epoch, BootClock boot_clock = {});
 
   // Loads the roster and the members, reserves `used_numbers`, and starts the background work.
   Task<Status> Start(UsedNumbers used_numbers);
@@ -58,7 +58,7 @@ class EpochServices {
     bool is_final = false;
   };
 
-  // Marks the catalog as outdated if it is a copy of one that serves the source.
+  // Marks the catalog as outdated if etcd has moved, because it may then be a copy.
   Task<Status> CheckCatalogIsNotACopy();
   // Also compares the catalog with the source again whenever another disk may be attached, because
   // an old disk lacks the records that show a rollback of the catalog.
@@ -70,7 +70,6 @@ class EpochServices {
                          std::function<Task<Status>()> run);
   [[nodiscard]] bool IsAwaitingReports() const;
   Task<> WaitForReports() const;
-  Task<Status> PollRoster();
   Task<Status> RollForwardAll();
   // Erases the tombstones that the previous call saw. A jump of the wall clock cannot hasten it.
   Task<Status> EraseOldTombstones();
@@ -78,7 +77,6 @@ class EpochServices {
 
   std::vector<DatasetStatePtr> previous_states_;
   TimePoint start_time_;
-  size_t failed_poll_count_ = 0;  // Consecutive ones.
   SourceComparison last_comparison_;
   bool is_backfilled_ = false;
   TaskGroup tasks_;

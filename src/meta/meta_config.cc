@@ -43,6 +43,7 @@ MetaConfig ParseMetaConfig(ConfigTable& table) {
   config.etcd = table.ParseTable("etcd", ParseEtcdConfig);
   config.absence_timeout = table.GetDuration("absence_timeout", config.absence_timeout);
   config.member_timeout = table.GetDuration("member_timeout", config.member_timeout);
+  config.source_lease = table.GetDuration("source_lease", config.source_lease);
   config.gc_interval = table.GetDuration("gc_interval", config.gc_interval);
   config.gc_memory = table.GetSize("gc_memory", config.gc_memory);
   config.draft_timeout = table.GetDuration("draft_timeout", config.draft_timeout);
@@ -52,6 +53,8 @@ MetaConfig ParseMetaConfig(ConfigTable& table) {
   if (!config.source.has_location()) table.Reject("source", "must set endpoints, url or directory");
   if (config.absence_timeout < 2 * kHeartbeatInterval)
     table.Reject("absence_timeout", "must be at least 2s");
+  if (config.source_lease < 2s || config.source_lease > 1h)
+    table.Reject("source_lease", "must be between 2s and 1h");
   if (config.gc_memory < kMiB) table.Reject("gc_memory", "must be at least 1 MiB");
   return config;
 }

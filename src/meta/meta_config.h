@@ -26,6 +26,9 @@ struct MetaConfig {
   // After this much longer, it loses its position in the member list.
   Duration member_timeout = 10min;
 
+  // For this long after its last read of the source, a node answers `latest` and listings.
+  Duration source_lease = 120s;
+
   Duration gc_interval = 1min;              // 0 disables background collection.
   uint64_t gc_memory = uint64_t{64} << 20;  // For the mark set, which takes 8 bytes a blob.
   Duration draft_timeout = 24h;  // Collection aborts a draft without uploads for this long.

@@ -13,6 +13,7 @@
 #include "meta/recovery.h"
 #include "meta/request_guard.h"
 #include "meta/retention.h"
+#include "tidepool/dataset_path.h"
 
 namespace tidepool {
 namespace {
@@ -34,6 +35,18 @@ Task<Status> RefreshDatasets(DatasetCache& cache) {
   co_return DiscardValue(co_await cache.ReadAllStates());
 }
 
+// Returns whether the reply says what is newest, or what exists. A change needs no lease, because
+// it is acknowledged only after a read of the roster.
+bool NeedsLease(Method method, const auto& /*request*/) {
+  return method == kListDatasets.GetId() || method == kListVersions.GetId();
+}
+
+bool NeedsLease(Method /*method*/, const wire::PinGroupT& open) {
+  return open.version == kLatestVersion && open.named_pin.empty();
+}
+
+bool NeedsLease(Method /*method*/, const wire::PinQueryT& query) { return query.name.empty(); }
+
 }  // namespace
 
 Task<Result<std::unique_ptr<MetaService>>> MetaService::Start(Runtime& runtime, MetaConfig config,
@@ -47,6 +60,7 @@ MetaService::MetaService(Runtime& runtime, MetaConfig config, MetaDependencies d
       config_(std::move(config)),
       catalog_(std::move(dependencies.catalog)),
       source_(std::move(dependencies.source)),
+      boot_clock_(std::move(dependencies.boot_clock)),
       server_(runtime, {.on_refusal = LogRoleRefusal}) {}
 
 MetaService::~MetaService() = default;
@@ -113,15 +127,15 @@ void MetaService::RegisterEpochMethod(ControlMethod<Request, Reply> method, Comp
         Result<Reply> reply;
         if (const std::shared_ptr<EpochServices> services = services_) {
           RequestGuard guard(config_.grants, method, request, peer);
-          if (const Status allowed = co_await guard.Authorize(services->context.datasets)) {
+          Status allowed = co_await guard.Authorize(services->context.datasets);
+          if (allowed && NeedsLease(method.GetId(), request))
+            allowed = co_await services->context.lease.Require();
+          if (allowed) {
             reply = co_await invoke(*services, std::move(request), peer);
           } else {
             reply = std::unexpected(allowed.error());
           }
           guard.Finish(reply);
-          if (const Status current = co_await services->context.catalog.FollowClaimFence();
-              !current)
-            reply = std::unexpected(current.error());
         } else {
           reply = MakeStartupError();
         }
@@ -155,6 +169,7 @@ void MetaService::RegisterMethods() {
   RegisterEpochMethod(kOpenVersion, &Services::process_pins, &ProcessPinService::OpenVersion);
   RegisterEpochMethod(kReleaseProcessPins, &Services::process_pins,
                       &ProcessPinService::ReleasePins);
+  RegisterEpochMethod(kCheckPin, &Services::process_pins, &ProcessPinService::CheckPin);
   RegisterEpochMethod(kSynchronizePins, &Services::host_pins, &HostPinService::SynchronizePins);
   RegisterEpochMethod(kEndSession, &Services::freezer, &SessionFreezer::EndSession);
   RegisterEpochMethod(kPrepareHostRelease, &Services::host_pins,
@@ -200,7 +215,13 @@ Task<Result<wire::RecoverReplyT>> MetaService::HandleRecover(wire::RecoverReques
   // A call's first request only asks for the epoch.
   if (request.epoch_number == 0) {
     const auto epoch = (co_await ReadCurrentEpoch(*source_)).value_or(std::nullopt);
-    if (epoch) co_return wire::RecoverReplyT{.epoch_number = epoch->number};
+    if (epoch) {
+      RosterStore roster(*source_);
+      std::ignore = co_await roster.Refresh();
+      const Duration wait = co_await ComputeLeaseWait(config_, *catalog_, roster.current().header);
+      co_return wire::RecoverReplyT{.epoch_number = epoch->number,
+                                    .lease_wait_ms = static_cast<uint64_t>(wait / 1ms)};
+    }
   }
   const AuditEvent event = MakeAuditEvent(kRecoverCatalog.GetId(), peer);
   LogAuditStart(event);
@@ -362,7 +383,7 @@ Task<std::unexpected<Error>> MetaService::RunEpoch() {
   const Result<EpochRecord> epoch = co_await MigrateAndEstablishEpoch();
   if (!epoch) co_return std::unexpected(epoch.error());
   const auto services =
-      std::make_shared<EpochServices>(runtime_, config_, *catalog_, *source_, *epoch);
+      std::make_shared<EpochServices>(runtime_, config_, *catalog_, *source_, *epoch, boot_clock_);
   UsedNumbers& used_numbers = used_numbers_by_cluster_[epoch->cluster_id];
   if (const Status status = co_await services->Start(used_numbers); !status)
     co_return std::unexpected(status.error());
@@ -436,7 +457,8 @@ void MetaService::WriteMetrics(MetricsWriter& writer) const {
 Status RunMeta(const MetaConfig& config) {
   const std::unique_ptr<EventLoop> loop = EventLoop::Create();
   Task<> shutdown = loop->WaitForShutdownSignal();
-  const Result<std::unique_ptr<MetaService>> service = loop->Run(MetaService::Start(*loop, config));
+  const Result<std::unique_ptr<MetaService>> service =
+      loop->Run(MetaService::Start(*loop, config, {.boot_clock = ReadSystemBootClock}));
   if (!service) return std::unexpected(service.error());
   loop->Run(std::move(shutdown));
   loop->Run((*service)->PrepareToStop());

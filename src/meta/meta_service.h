@@ -11,6 +11,7 @@
 #include "meta/meta_config.h"
 #include "meta/metadata_addresses.h"
 #include "meta/record_migration.h"
+#include "meta/source_lease.h"
 #include "meta/used_numbers.h"
 #include "rpc/rpc_server.h"
 #include "source/source_store.h"
@@ -23,6 +24,7 @@ class EpochServices;
 struct MetaDependencies {
   std::unique_ptr<CatalogClient> catalog;
   std::unique_ptr<SourceStore> source;
+  BootClock boot_clock;  // Simulations suspend no machine, and leave it empty.
 };
 
 // One node of the metadata service. It has no durable state and no leader: any node serves any
@@ -79,6 +81,7 @@ class MetaService {
   Security security_;
   std::unique_ptr<CatalogClient> catalog_;
   std::unique_ptr<SourceStore> source_;
+  BootClock boot_clock_;
   // Null between epochs. Running requests share ownership.
   std::shared_ptr<EpochServices> services_;
   // Why `services_` is null. kConflict means that the catalog needs a recovery.

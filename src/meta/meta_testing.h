@@ -23,6 +23,8 @@
 namespace tidepool {
 
 inline constexpr const char* kDataset = "tokens";
+// With a loopback address, a recovery of the emptied etcd waits for no lease.
+inline constexpr const char* kEtcdEndpoint = "127.0.0.1:2379";
 
 MATCHER(IsOk, "") {
   if (!arg) *result_listener << arg.error().message;
@@ -46,7 +48,7 @@ struct FakeProcessTable final : SimulatedProcessTable {
   [[nodiscard]] std::string GetMachineId() const override { return machine_id; }
 
   std::string boot_id;
-  std::string machine_id;
+  std::string machine_id = "uuid";
   std::set<int32_t> exited_pids;
 };
 
@@ -76,10 +78,13 @@ class TestCluster {
     }
   };
 
-  explicit TestCluster(uint64_t seed = 1) : simulator(seed) {
+  // Unless a client has compared the metadata addresses, a new client needs both nodes.
+  explicit TestCluster(uint64_t seed = 1, bool compares_addresses = true) : simulator(seed) {
     StartMeta(0);
     StartMeta(1);
     simulator.RunFor(100ms);
+    if (compares_addresses)
+      Require(AddClient(client_machine, {.metadata = addresses}).GetMembers());
   }
 
   void StartMeta(size_t index) {
@@ -125,6 +130,11 @@ class TestCluster {
                                               .node = "unix:/node",
                                               .process = {host.processes.boot_id, 1, pid},
                                               .processes = &host.processes});
+  }
+
+  // Ends `client` like the exit of its process.
+  void RemoveClient(const MetaClient& client) {
+    clients_.remove_if([&](const MetaClient& other) { return &other == &client; });
   }
 
   template <typename T>
@@ -226,7 +236,9 @@ class TestCluster {
 
   Simulator simulator;
   MemoryCatalogServer etcd;
-  MetaConfig config{.source = {.directory = "/source"}, .gc_interval = 0s};
+  MetaConfig config{.source = {.directory = "/source"},
+                    .etcd = {.endpoints = {kEtcdEndpoint}},
+                    .gc_interval = 0s};
   SimMachine& source_machine = simulator.AddMachine("source");
   std::unique_ptr<SourceStore> source = OpenSource();
   std::vector<Address> addresses = {"meta-0:7600", "meta-1:7600"};
@@ -255,6 +267,7 @@ class TestCluster {
 class ClusterTest : public TestCluster, public testing::Test {
  protected:
   using TestCluster::Run;
+  using TestCluster::TestCluster;
 };
 
 }  // namespace tidepool

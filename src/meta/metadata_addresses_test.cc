@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "meta/meta_testing.h"
 
 namespace tidepool {
@@ -7,6 +5,8 @@ namespace {
 
 class MetadataAddressesTest : public ClusterTest {
  protected:
+  MetadataAddressesTest() : ClusterTest(/*seed=*/1, /*compares_addresses=*/false) {}
+
   Status ConnectClient(std::vector<Address> metadata) {
     return DiscardValue(
         Run(AddClient(client_machine, {.metadata = std::move(metadata)}).ListDatasets()));
@@ -31,16 +31,23 @@ TEST_F(MetadataAddressesTest, CopiedCatalogDoesNotVouchForItsOriginal) {
   config.etcd.endpoints = {"copy:2379"};
   const Address original_address = std::exchange(addresses[1], "meta-1:7601");
   StartMeta(1);
+  Require(AddClient(client_machine, {.metadata = {addresses[1]}}).Recover());
   ASSERT_THAT(ConnectClient({addresses[1]}), IsOk());
   EXPECT_THAT(ConnectClient({addresses[0], original_address, addresses[1]}),
               FailsWith(ErrorCode::kUnavailable));
 }
 
-TEST_F(MetadataAddressesTest, OneOfTwoNodesServesIfTheOtherHasNeverAnswered) {
+TEST_F(MetadataAddressesTest, OneOfTwoNodesServesOnceTheOtherIsRemovedOrHasAnswered) {
   metas[0].service.reset();
-  AddHost("host");
-  simulator.RunFor(5s);
-  Publish("a");
+  const Status refusal = ConnectClient(addresses);
+  ASSERT_THAT(refusal, FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr("or remove their addresses"));
+  EXPECT_THAT(ConnectClient({addresses[1]}), IsOk());
+
+  StartMeta(0);
+  simulator.RunFor(1s);
+  EXPECT_THAT(ConnectClient(addresses), IsOk());
+  metas[0].service.reset();
   EXPECT_THAT(ConnectClient(addresses), IsOk());
 }
 
@@ -51,10 +58,8 @@ TEST_F(MetadataAddressesTest, ClusterOfOneNodeDoesNotDecideForTwoAddresses) {
   EXPECT_THAT(ConnectClient({addresses[0], "source:7600"}), FailsWith(ErrorCode::kUnavailable));
 }
 
-// Expected to fail: see "Known issues" in README.md.
 TEST_F(MetadataAddressesTest, ClusterThatKnowsNoAddressDoesNotDecideForTwo) {
-  const bool is_connected = ConnectClient({addresses[0], "source:7600"}).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_connected), "is_connected");
+  EXPECT_THAT(ConnectClient({addresses[0], "source:7600"}), FailsWith(ErrorCode::kUnavailable));
 }
 
 }  // namespace

@@ -87,7 +87,9 @@ Task<Status> PinRounds::UpdateRound() {
       header.round_id =
           std::max<int64_t>(header.round_id + 1, ToUnixMilliseconds(clock.GetWallTime()));
       header.epoch_number = epoch.number;
-      header.round_epoch_id = epoch.id;
+      // The recovery has outlasted or fenced the leases of the earlier epoch.
+      if (std::exchange(header.round_epoch_id, epoch.id) != epoch.id) header.lease_ms = 0;
+      DescribeLease(context_.config, header);
       header.etcd_term = processes.term;
       header.etcd_processes = processes.ids;
       header.round_endpoints = context_.config.etcd.endpoints;

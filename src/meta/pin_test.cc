@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "control/meta_channel.h"
 #include "meta/catalog_keys.h"
 #include "meta/epoch_services.h"
@@ -103,6 +101,7 @@ TEST_F(PinTest, PinsSurviveNodeRestartsAndEndWithTheirProcesses) {
 
 TEST_F(PinTest, RebootReleasesPinsButAReusedNodeNameDoesNot) {
   Require(reader.Open({kDataset}));
+  RemoveClient(reader);
   host.RemoveStateFile("pins");
   host.processes.boot_id = "rebooted";
   StartNode(host);
@@ -162,7 +161,7 @@ TEST_F(CopiedStateTest, CopyOfAStoppedNodeAtAnotherAddressReleasesNoPin) {
   EXPECT_EQ(Collect().version_count, 0);
 }
 
-TEST_F(CopiedStateTest, CopyOfAStoppedNodeWithAnotherMachineIdLeavesStalePins) {
+TEST_F(CopiedStateTest, CopyOfAStoppedNodeWithAnotherUuidLeavesStalePins) {
   host.StopNode();
   copy_processes.machine_id = "copy";
   StartCopy("host:7000");
@@ -171,12 +170,15 @@ TEST_F(CopiedStateTest, CopyOfAStoppedNodeWithAnotherMachineIdLeavesStalePins) {
   EXPECT_EQ(Collect().version_count, 1);
 }
 
-// Expected to fail: see "Known issues" in README.md.
-TEST_F(CopiedStateTest, IdenticalCopyOfAStoppedNodeReleasesNoPin) {
+TEST_F(CopiedStateTest, CopyOfAStoppedNodeWithoutAReadableUuidLeavesStalePins) {
+  host.processes.machine_id = copy_processes.machine_id = "";
+  StartNode(host);
+  simulator.RunFor(1s);
   host.StopNode();
   StartCopy("host:7000");
-  const uint64_t collected_count = Collect().version_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(collected_count, 0), "collected_count");
+  EXPECT_EQ(Collect().version_count, 0);
+  Require(client.ReleaseHost("host"));
+  EXPECT_EQ(Collect().version_count, 1);
 }
 
 TEST_F(PinTest, AnyNumberOfClosesApplyWhenTheNodeReturns) {

@@ -9,6 +9,7 @@
 #include "meta/named_pin_service.h"
 #include "meta/used_numbers.h"
 #include "meta/version_service.h"
+#include "tidepool/dataset_path.h"
 
 namespace tidepool {
 namespace {
@@ -275,6 +276,18 @@ Task<Status> ProcessPinService::ReleasePins(wire::ReleaseRequestT request,
     if (!status) co_return status;
   }
   co_return {};
+}
+
+Task<Status> ProcessPinService::CheckPin(wire::PinQueryT query) {
+  if (Status valid = ValidateDatasetName(query.dataset); !valid) co_return valid;
+  if (Status valid = ValidateLabel("pin name", query.name); !valid) co_return valid;
+  const std::string id = ParseProcessPinName(query.name).value_or(ProcessPinName{}).group_id;
+  const CatalogTransaction transaction{
+      .reads = {{.begin = GetPinGroupKey(query.dataset, id)}, {.begin = GetReleasedGroupKey(id)}}};
+  const Result<CatalogReply> reply = co_await context_.catalog.Execute(transaction);
+  if (!reply || reply->GetEntry(0).revision != 0 || reply->GetEntry(1).revision != 0)
+    co_return DiscardValue(reply);
+  co_return MakeMissingPinError(query.dataset, query.name);
 }
 
 Task<Status> ProcessPinService::RestoreGroups(std::string session_id,

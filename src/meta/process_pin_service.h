@@ -27,6 +27,8 @@ class ProcessPinService {
 
   Task<Result<wire::VersionT>> OpenVersion(wire::PinGroupT group, const PeerIdentity& peer);
   Task<Status> ReleasePins(wire::ReleaseRequestT request, const PeerIdentity& peer);
+  // See kCheckPin.
+  Task<Status> CheckPin(wire::PinQueryT query);
   // Registers the `groups` of one session again, if their versions predate the current pin round
   // and still exist.
   Task<Status> RestoreGroups(std::string session_id, std::vector<wire::PinGroupT> groups,

@@ -488,8 +488,6 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   const Result<bool> is_serving = co_await IsServingCatalog(takeover, *stored, roster);
   if (!is_serving) co_return std::unexpected(is_serving.error());
   status = co_await takeover.RequestEndpoints(*is_serving);
-  if (status && !*is_serving)
-    status = co_await takeover.CheckOwnerReachesSource(roster.current().header);
   if (status && !request.accepts_loss) status = co_await takeover.CheckEndpointsMatch();
   if (!status) co_return co_await ExplainRefusal(catalog, *stored, status.error());
   Result<EpochRecord> new_epoch = co_await MakeNextEpoch(catalog, *old_epoch, random);
@@ -527,7 +525,7 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   status = co_await ClaimNextEpoch(takeover, roster, old_header);
   if (status) status = co_await builder.CopyRecords();
   if (!status) co_return std::unexpected(status.error());
-  if (!*is_serving) co_await takeover.NotifyOwner(roster.current().header);
+  co_await takeover.WaitForLeases(roster.current().header);
   builder.BuildEntries();
   for (const auto chunk : builder.entries() | std::views::chunk(kMaxKeysPerTransaction)) {
     reply = co_await new_catalog.Execute({.puts = std::ranges::to<std::vector>(chunk)});

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "control/meta_channel.h"
 #include "meta/catalog_keys.h"
 #include "meta/meta_testing.h"
@@ -308,17 +306,6 @@ TEST_F(TwoClusterTest, PausedClusterStopsServingAndKeepsItsPinsAfterATakeover) {
   EXPECT_THAT(Run(client.Recover()), FailsWith(ErrorCode::kConflict));
 }
 
-// Expected to fail: see "Known issues" in README.md. No recovery reaches another simulated etcd.
-TEST_F(TwoClusterTest, IsolatedClusterListsNoStaleVersionAfterATakeover) {
-  ASSERT_THAT(ListVersionNumbers(), ElementsAre(1));
-  for (MetaNode& node : metas) node.breakpoint.is_source_silent = true;
-  Require(other_client.Recover());
-  Require(other_client.DeleteVersion(kDataset, 1));
-  const auto versions = Run(second.ListVersions(kDataset));
-  const bool is_stale = versions && !versions->empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
-}
-
 TEST_F(TwoClusterTest, CopyOfARunningCatalogAtOtherEndpointsNeverServes) {
   config.etcd.endpoints = {"other:2379"};
   other_etcd.Restart(etcd.data);
@@ -330,29 +317,30 @@ TEST_F(TwoClusterTest, CopyOfARunningCatalogAtOtherEndpointsNeverServes) {
 
   for (MetaNode& node : metas) node.service.reset();
   EXPECT_THAT(Run(other_client.DeleteVersion(kDataset, 1)), FailsWith(ErrorCode::kUnavailable));
-  config.etcd.endpoints.clear();
+  config.etcd.endpoints = {kEtcdEndpoint};
   StartMeta(1);
   EXPECT_TRUE(IsReadable(1));
   EXPECT_EQ(Publish("b"), 2);
 }
 
-// Expected to fail: see "Known issues" in README.md.
 TEST_F(TwoClusterTest, CopyOfAStoppedCatalogDeletesNoVersion) {
   for (MetaNode& node : metas) node.service.reset();
   config.etcd.endpoints = {"other:2379"};
   other_etcd.Restart(etcd.data);
   StartOtherMeta();
   simulator.RunFor(10s);
-  const bool is_deleted = Run(other_client.DeleteVersion(kDataset, 1)).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_deleted), "is_deleted");
+  EXPECT_THAT(Run(other_client.DeleteVersion(kDataset, 1)), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_TRUE(Require(other_client.GetClusterStatus()).needs_recovery);
+  Require(other_client.Recover());
+  EXPECT_THAT(Require(other_client.ListVersions(kDataset)), testing::SizeIs(1));
 }
 
-TEST_F(RecoveryTest, NodesOfAMovedCatalogDoNotRefuseEachOther) {
+TEST_F(RecoveryTest, NodesWithAReplacedEtcdEndpointDoNotRefuseEachOther) {
   Publish("a");
   for (Duration delay = 0s; delay <= 6s; delay += 250ms) {
     for (MetaNode& node : metas) node.service.reset();
     etcd.Restart(etcd.data);
-    config.etcd.endpoints = {std::format("etcd-{}:2379", delay / 1ms)};
+    config.etcd.endpoints = {kEtcdEndpoint, std::format("etcd-{}:2379", delay / 1ms)};
     StartMeta(0);
     simulator.RunFor(delay);
     StartMeta(1);

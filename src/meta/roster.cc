@@ -9,11 +9,11 @@
 #include "base/serialization.h"
 #include "http/syntax.h"
 #include "meta/source_records.h"
+#include "source/roster_urgency.h"
 
 namespace tidepool {
 namespace {
 
-constexpr std::string_view kRosterPrefix = "control/roster/";
 // Earlier rosters remain for readers that have listed them.
 constexpr size_t kRetainedRosterCount = 8;
 constexpr size_t kTrailerSize = 16;
@@ -106,11 +106,17 @@ std::string RosterStore::GetRosterPath(uint64_t number) const {
   return prefix_ + FormatSequenceNumber(number);
 }
 
+uint64_t RosterStore::ParseNumber(const std::string& path) const {
+  return ParseDecimal(path.substr(prefix_.size())).value_or(0);
+}
+
 Task<Status> RosterStore::ReadLatest() {
-  Result<std::vector<std::string>> paths = co_await ListSourceKeys(source_, prefix_);
+  Result<std::vector<std::string>> paths = co_await ListSourceKeys(source_, prefix_, start_after_);
   if (!paths) co_return AddContext(paths.error(), prefix_);
-  const uint64_t number =
-      paths->empty() ? 0 : ParseDecimal(paths->back().substr(prefix_.size())).value_or(0);
+  const uint64_t number = paths->empty() ? 0 : ParseNumber(paths->back());
+  if (number >= roster_.number && roster_.number != 0)
+    start_after_ =
+        GetRosterPath(std::clamp<uint64_t>(ParseNumber(paths->front()), 1, roster_.number) - 1);
   if (number < roster_.number) {
     // A disk that lacks no commit can still lack a roster.
     const Status status = co_await WriteRoster(roster_);
@@ -157,7 +163,7 @@ Task<Status> RosterStore::RefreshOrRepair() {
   Roster repaired;
   uint64_t number = 0;
   for (const std::string& path : *paths) {
-    number = ParseDecimal(path.substr(prefix_.size())).value_or(0);
+    number = ParseNumber(path);
     Result<Roster> roster = co_await ReadRoster(number);
     if (!roster && roster.error().code != ErrorCode::kMalformedData) co_return DiscardValue(roster);
     if (roster) repaired = *std::move(roster);

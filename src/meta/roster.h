@@ -82,6 +82,7 @@ class RosterStore {
  private:
   using ChangeBatcher = Batcher<Change, void>;
 
+  [[nodiscard]] uint64_t ParseNumber(const std::string& path) const;
   Task<Status> ReadLatest();
   Task<Result<Roster>> ReadRoster(uint64_t number);
   Task<Status> ApplyChanges(const ChangeBatcher::Batch& batch);
@@ -91,6 +92,9 @@ class RosterStore {
   SourceStore& source_;
   std::function<Task<Status>()> check_source_;
   std::string prefix_;
+  // Precedes every roster that existed at the last listing. A listing from the start of `prefix_`
+  // would scan a versioned bucket's delete marker of each earlier roster.
+  std::string start_after_;
   Roster roster_;
   Roster written_roster_;  // Saves reading it back.
   std::map<std::string, std::vector<const wire::SessionT*>> sessions_by_boot_id_;

@@ -8,6 +8,7 @@
 #include "meta/epoch_catalog.h"
 #include "meta/meta_config.h"
 #include "meta/record_writer.h"
+#include "meta/source_lease.h"
 #include "meta/source_probe.h"
 #include "source/manifest_io.h"
 
@@ -20,8 +21,10 @@ struct ServiceContext {
   SourceStore& source;
   CatalogClient& etcd;
   EpochRecord initial_epoch;
+  BootClock boot_clock;
   RosterStore roster{source, [this] { return stamps.CheckControlEndpoint(); }};
   EpochCatalog catalog{etcd, source, roster, {ClusterState::kReady, initial_epoch}};
+  SourceLease lease{runtime.clock(), boot_clock, config, catalog, roster};
   CatalogSpace space{runtime.clock(), etcd};
   DatasetCache cache{catalog};
   SourceStamps stamps{runtime, config.source, catalog, cache, source};

@@ -96,7 +96,7 @@ Task<Status> SessionRegistry::FollowFence(const std::string& id) {
 
 Task<Status> SessionRegistry::ReadRoster() {
   const FencePositions fences = context_.catalog.latest_fences();
-  const Status status = co_await context_.catalog.VerifyEpochIsCurrent();
+  const Status status = co_await context_.lease.Renew();
   if (status) followed_fences_.AdvanceTo(fences);
   co_return status;
 }

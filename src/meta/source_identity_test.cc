@@ -350,7 +350,7 @@ TEST_P(RestoredRosterTest, KeepsAPinThatIsNewerThanTheBackup) {
   const SimInode::Entries backup = CopyEntries(GetDisk());
   if (GetParam()) {
     etcd.Restart(etcd.data);
-    config.etcd.endpoints = {"moved:2379"};
+    config.etcd.endpoints.emplace_back("added:2379");
     RestartMetas();
   }
   Publish("b");

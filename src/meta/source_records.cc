@@ -105,8 +105,10 @@ Task<Result<bool>> HasObject(SourceStore& source, std::string key) {
 }
 
 Task<Status> ForEachSourcePage(SourceStore& source, std::string prefix,
-                               std::function<Task<Status>(std::vector<SourceObject>)> visit) {
-  for (SourceListing listing{.prefix = std::move(prefix)}; !listing.is_finished;) {
+                               std::function<Task<Status>(std::vector<SourceObject>)> visit,
+                               std::string start_after) {
+  for (SourceListing listing{.prefix = std::move(prefix), .start_after = std::move(start_after)};
+       !listing.is_finished;) {
     Result<std::vector<SourceObject>> page = co_await source.List(listing);
     if (!page) co_return std::unexpected(page.error());
     if (Status status = co_await visit(std::move(*page)); !status) co_return status;
@@ -114,13 +116,15 @@ Task<Status> ForEachSourcePage(SourceStore& source, std::string prefix,
   co_return {};
 }
 
-Task<Result<std::vector<std::string>>> ListSourceKeys(SourceStore& source, std::string prefix) {
+Task<Result<std::vector<std::string>>> ListSourceKeys(SourceStore& source, std::string prefix,
+                                                      std::string start_after) {
   std::vector<std::string> keys;
   const auto append_keys = [&](std::vector<SourceObject> page) -> Task<Status> {
     for (SourceObject& object : page) keys.push_back(std::move(object.key));
     co_return {};
   };
-  const Status status = co_await ForEachSourcePage(source, std::move(prefix), append_keys);
+  const Status status =
+      co_await ForEachSourcePage(source, std::move(prefix), append_keys, std::move(start_after));
   co_return status.transform([&] { return std::move(keys); });
 }
 

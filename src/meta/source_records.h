@@ -51,8 +51,10 @@ Task<Result<std::vector<RecordPath>>> ListRecordPaths(SourceStore& source, const
 
 // Calls `visit` with each page of the objects below `prefix`.
 Task<Status> ForEachSourcePage(SourceStore& source, std::string prefix,
-                               std::function<Task<Status>(std::vector<SourceObject>)> visit);
-Task<Result<std::vector<std::string>>> ListSourceKeys(SourceStore& source, std::string prefix);
+                               std::function<Task<Status>(std::vector<SourceObject>)> visit,
+                               std::string start_after = {});
+Task<Result<std::vector<std::string>>> ListSourceKeys(SourceStore& source, std::string prefix,
+                                                      std::string start_after = {});
 
 // Returns nothing if the source has never belonged to a cluster.
 Task<Result<std::optional<EpochRecord>>> ReadCurrentEpoch(SourceStore& source);

@@ -5,7 +5,9 @@
 #include <utility>
 
 #include "base/log.h"
+#include "base/units.h"
 #include "meta/catalog_keys.h"
+#include "meta/source_lease.h"
 #include "meta/source_stamps.h"
 
 namespace tidepool {
@@ -13,9 +15,6 @@ namespace {
 
 // A refusal needs up to four times as many source requests as posting the takeover request.
 constexpr int kRefusalLatencyFactor = 6;
-
-// Covers two failed roster polls, after which a metadata node writes kSourceOutageKey.
-constexpr Duration kOutageReportTimeout = 6 * kRosterPollInterval;
 
 Task<Status> RequestEndpoint(const Takeover& takeover, RosterStore& roster, std::string owner_id) {
   Clock& clock = takeover.runtime.clock();
@@ -50,22 +49,18 @@ Task<Status> RequestEndpoint(const Takeover& takeover, RosterStore& roster, std:
                       header.refusing_endpoints);
 }
 
-bool AreDisjoint(const std::vector<Address>& first, const std::vector<Address>& second) {
-  return std::ranges::find_first_of(first, second) == first.end();
-}
-
-// Returns null unless `roster` names another etcd than that of `takeover`.
-std::unique_ptr<CatalogClient> OpenOwnerCatalog(const Takeover& takeover,
-                                                const wire::RosterT& roster) {
-  const EtcdConfig& etcd = takeover.config.etcd;
-  if (roster.round_endpoints.empty() || !AreDisjoint(roster.round_endpoints, etcd.endpoints))
-    return nullptr;
-  return OpenEtcdCatalog(takeover.runtime, {roster.round_endpoints, etcd.security})
-      .value_or(nullptr);
-}
-
-CatalogCondition MakeServingCondition(const EpochRecord& epoch) {
-  return {.key = kClusterKey, .value = EncodeRecord(ClusterRecord{ClusterState::kReady, epoch})};
+// The metadata nodes of 1f1213b hold no lease. After a write of this key to their etcd, they answer
+// no request before they have read the roster.
+Task<Status> FenceOwnerWithoutLease(const Takeover& takeover, wire::RosterT roster) {
+  const EtcdConfig etcd{roster.round_endpoints, takeover.config.etcd.security};
+  if (etcd.endpoints.empty() || !AreDisjoint(etcd.endpoints, takeover.config.etcd.endpoints))
+    co_return {};
+  const auto owner = OpenEtcdCatalog(takeover.runtime, etcd);
+  if (!owner) co_return DiscardValue(owner);
+  const Result<CatalogEntry> cluster = co_await (*owner)->ReadEntry(kClusterKey);
+  if (!cluster || !cluster->value.contains(roster.round_epoch_id)) co_return DiscardValue(cluster);
+  const CatalogTransaction transaction{.puts = {{std::format("{}claim", kFencesPrefix), "1"}}};
+  co_return DiscardValue(co_await (*owner)->Execute(transaction));
 }
 
 // Returns whether the endpoint has a later stamp of `epoch_id` than both the first endpoint and the
@@ -85,7 +80,7 @@ Task<Result<bool>> HasUnknownStamps(const Takeover& takeover, size_t endpoint_in
   });
 }
 
-Task<Status> CheckEndpointMatches(const Takeover& takeover, size_t index, bool allows_move) {
+Task<Status> CheckEndpointMatches(const Takeover& takeover, size_t index) {
   if (index == kControlEndpointIndex) co_return {};
   RosterStore roster(takeover.source, {}, index);
   if (Status status = co_await roster.Refresh(); !status) co_return status;
@@ -93,11 +88,11 @@ Task<Status> CheckEndpointMatches(const Takeover& takeover, size_t index, bool a
   const std::string owner_id =
       owner.round_epoch_id.empty() ? takeover.epoch.id : owner.round_epoch_id;
   Result<bool> is_newer = co_await HasUnknownStamps(takeover, index, owner_id);
-  if (is_newer == false && !allows_move)
+  if (is_newer == false)
     is_newer = co_await ExceedsStampLimit(takeover.source, index, owner.stamp_limit);
   if (!is_newer) co_return DiscardValue(is_newer);
   const std::vector<Address>& endpoints = takeover.config.source.endpoints;
-  const bool is_shared = !allows_move && owner.source_endpoints.size() == endpoints.size() &&
+  const bool is_shared = owner.source_endpoints.size() == endpoints.size() &&
                          owner.source_endpoints[index] == endpoints[index] &&
                          owner.source_endpoints.front() != endpoints.front() &&
                          AreDisjoint(owner.round_endpoints, takeover.config.etcd.endpoints);
@@ -149,55 +144,27 @@ Task<Status> Takeover::RequestEndpoints(bool is_serving) const {
   co_return co_await ForEachConcurrently(endpoint_count, endpoint_count, request_endpoint);
 }
 
-Task<Status> Takeover::CheckOwnerReachesSource(wire::RosterT roster) const {
-  const std::unique_ptr<CatalogClient> owner = OpenOwnerCatalog(*this, roster);
-  if (!owner) co_return {};
-  const CatalogTransaction transaction{.conditions = {MakeServingCondition(epoch)},
-                                       .reads = {{.begin = kSourceOutageKey}}};
-  Clock& clock = runtime.clock();
-  // The usual reason for a recovery is that this etcd is lost.
-  const auto before = co_await WithTimeout(clock, kTakeoverTimeout, owner->Execute(transaction));
-  if (!before || !before->succeeded) co_return {};
-  co_await clock.Sleep(kOutageReportTimeout);
-  const auto after = co_await owner->Execute(transaction);
-  if (!after || !after->succeeded || after->reads == before->reads) co_return DiscardValue(after);
-  co_return MakeError(ErrorCode::kConflict,
-                      "a running cluster with etcd at {::s} cannot reach its source, which may be "
-                      "this one: stop its metadata nodes first, or restore their access",
-                      roster.round_endpoints);
+Task<> Takeover::WaitForLeases(wire::RosterT roster) const {
+  // The usual reason for a recovery is that the earlier etcd is lost.
+  if (roster.lease_ms == 0) {
+    std::ignore = co_await WithTimeout(runtime.clock(), kTakeoverTimeout,
+                                       FenceOwnerWithoutLease(*this, roster));
+  }
+  const Duration wait = co_await ComputeLeaseWait(config, catalog, roster);
+  if (wait == 0s) co_return;
+  LogInfo("the recovery waits for the leases of the earlier etcd's metadata nodes",
+          {{"wait", FormatDuration(wait)}});
+  co_await runtime.clock().Sleep(wait);
 }
 
-Task<> Takeover::NotifyOwner(wire::RosterT roster) const {
-  const std::unique_ptr<CatalogClient> owner = OpenOwnerCatalog(*this, roster);
-  if (!owner) co_return;
-  const CatalogTransaction transaction{.conditions = {MakeServingCondition(epoch)},
-                                       .puts = {{kClaimFenceKey, "1"}}};
-  std::ignore =
-      co_await WithTimeout(runtime.clock(), kTakeoverTimeout, owner->Execute(transaction));
-}
-
-Task<Status> Takeover::CheckOwnerCatalogIsGone(wire::RosterT roster) const {
-  const std::unique_ptr<CatalogClient> owner = OpenOwnerCatalog(*this, roster);
-  if (!owner) co_return {};
-  // One etcd can have several names, so only a key that it lacks shows another one.
-  const CatalogEntry probe{GetRefusalKey(GenerateId(runtime.random())), "1"};
-  if (const auto reply = co_await catalog.Execute({.puts = {probe}}); !reply)
-    co_return DiscardValue(reply);
-  const CatalogTransaction transaction{.conditions = {MakeServingCondition(epoch)},
-                                       .reads = {{.begin = probe.key}},
-                                       .deletes = {{.begin = kAbsentKey}}};
-  const auto reply =
-      co_await WithTimeout(runtime.clock(), kTakeoverTimeout, owner->Execute(transaction));
-  if (!reply || !reply->succeeded || reply->GetEntry(0).revision != 0) co_return {};
-  co_return MakeError(ErrorCode::kConflict, "the etcd at {::s} also has this source's catalog",
-                      roster.round_endpoints);
-}
-
-Task<Status> Takeover::CheckEndpointsMatch(bool allows_move) const {
+Task<Status> Takeover::CheckEndpointsMatch() const {
   const size_t endpoint_count = config.source.CountEndpoints();
-  return ForEachConcurrently(endpoint_count, endpoint_count, [this, allows_move](size_t index) {
-    return CheckEndpointMatches(*this, index, allows_move);
-  });
+  return ForEachConcurrently(endpoint_count, endpoint_count,
+                             [this](size_t index) { return CheckEndpointMatches(*this, index); });
+}
+
+bool AreDisjoint(const std::vector<Address>& first, const std::vector<Address>& second) {
+  return std::ranges::find_first_of(first, second) == first.end();
 }
 
 Task<Status> RefuseTakeover(Random& random, EpochCatalog& catalog, RosterStore& roster,

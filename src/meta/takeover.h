@@ -25,18 +25,12 @@ struct Takeover {
   // Fails with kConflict if a metadata node of another catalog uses an endpoint. If `is_serving`,
   // `catalog` is the only catalog of `epoch`, so only the endpoints of other epochs are requested.
   [[nodiscard]] Task<Status> RequestEndpoints(bool is_serving) const;
-  // A cluster that cannot read its source still serves opens, but cannot refuse a request. This
-  // fails with kConflict if the etcd that `roster` names is another one, and shows such a cluster.
-  [[nodiscard]] Task<Status> CheckOwnerReachesSource(wire::RosterT roster) const;
-  // Follows the claim of the next epoch. If the etcd that `roster` names is another one and
-  // answers, its metadata nodes then serve nothing before they have read their source's roster.
-  [[nodiscard]] Task<> NotifyOwner(wire::RosterT roster) const;
-  // Fails with kConflict if the etcd that `roster` names still has the epoch, and is not `catalog`.
-  [[nodiscard]] Task<Status> CheckOwnerCatalogIsGone(wire::RosterT roster) const;
+  // Follows the claim of the next epoch in `roster`. Afterwards, no metadata node of another etcd
+  // answers `latest` or a listing: see source_lease.h.
+  [[nodiscard]] Task<> WaitForLeases(wire::RosterT roster) const;
   // Fails with kConflict if an endpoint was last used with another first endpoint and catalog, as
   // is the original's endpoint in the table of a staging copy. The owner need not be running.
-  // With `allows_move`, only stamps count, because etcd and the first endpoint can move together.
-  [[nodiscard]] Task<Status> CheckEndpointsMatch(bool allows_move = false) const;
+  [[nodiscard]] Task<Status> CheckEndpointsMatch() const;
 
   Runtime& runtime;
   const MetaConfig& config;
@@ -44,6 +38,8 @@ struct Takeover {
   SourceStore& source;
   EpochRecord epoch;  // The source's current one.
 };
+
+bool AreDisjoint(const std::vector<Address>& first, const std::vector<Address>& second);
 
 // Refuses a request in the cached roster if `catalog`, which `etcd` stores, is still valid.
 Task<Status> RefuseTakeover(Random& random, EpochCatalog& catalog, RosterStore& roster,

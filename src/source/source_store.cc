@@ -7,6 +7,7 @@
 
 #include "base/task_group.h"
 #include "base/units.h"
+#include "source/roster_urgency.h"
 #include "source/source_identity.h"
 #include "source/source_router.h"
 
@@ -142,8 +143,9 @@ class RetryingSourceStore final : public SourceStore {
   Task<Result<SourceObject>> Stat(BlobLocation blob) override {
     const auto target = FindTarget(blob);
     if (!target) co_return std::unexpected(target.error());
-    auto object = co_await RunQuery<SourceObject>(
-        *target, "stat", [&] { return target->backend().Stat(target->key); });
+    auto object = co_await RunQuery<SourceObject>(*target, "stat", GetUrgencyOfKey(blob.key), [&] {
+      return target->backend().Stat(target->key);
+    });
     if (object) object->key = std::move(blob.key);
     co_return object;
   }
@@ -158,7 +160,7 @@ class RetryingSourceStore final : public SourceStore {
         .start_after = listing.start_after.empty() ? "" : route->key_prefix + listing.start_after,
         .page_size = std::max<size_t>(listing.page_size, 1),
         .cursor = std::exchange(listing.cursor, {})};
-    auto objects = co_await ListEndpoints(*route, backend_listing);
+    auto objects = co_await ListEndpoints(*route, backend_listing, GetUrgencyOfKey(listing.prefix));
     if (!objects) co_return objects;
     for (SourceObject& object : *objects) object.key.erase(0, route->key_prefix.size());
     if (!objects->empty()) listing.start_after = objects->back().key;
@@ -242,11 +244,11 @@ class RetryingSourceStore final : public SourceStore {
 
   // Retries `attempt`, a request without side effects that returns a value.
   template <typename T>
-  Task<Result<T>> RunQuery(Target target, std::string_view verb,
+  Task<Result<T>> RunQuery(Target target, std::string_view verb, Urgency urgency,
                            std::function<Task<Result<T>>()> attempt) {
     T value;
-    const Status status =
-        co_await target.endpoint->reads.RunWithRetries(MakeBoundedPolicy(), [&]() -> Task<Status> {
+    const Status status = co_await target.endpoint->reads.RunWithRetries(
+        MakeBoundedPolicy(urgency), [&]() -> Task<Status> {
           co_return (co_await attempt()).transform([&](T result) { value = std::move(result); });
         });
     co_return target.Annotate(status, verb).transform([&] { return std::move(value); });
@@ -262,9 +264,9 @@ class RetryingSourceStore final : public SourceStore {
                           kMaxGetSize);
     }
     Buffer content = Buffer::Allocate(object->size);
-    const Status status =
-        co_await ReadRange({.key = key, .version = object->version}, 0,
-                           std::vector(1, ReadDestination::Wrap(content)), MakeBoundedPolicy());
+    const Status status = co_await ReadRange({.key = key, .version = object->version}, 0,
+                                             std::vector(1, ReadDestination::Wrap(content)),
+                                             MakeBoundedPolicy(GetUrgencyOfKey(key)));
     co_return status.transform([&] { return std::move(content); });
   }
 
@@ -325,14 +327,15 @@ class RetryingSourceStore final : public SourceStore {
 
   // Returns the first page of the union of the endpoints' keys.
   Task<Result<std::vector<SourceObject>>> ListEndpoints(const StoreRoute& route,
-                                                        SourceListing& listing) {
+                                                        SourceListing& listing, Urgency urgency) {
     std::vector<SourceObject> objects;
     const size_t count = route.endpoints.size();
     const Status status =
         co_await ForEachConcurrently(count, count, [&](size_t index) -> Task<Status> {
           SourceEndpoint* endpoint = route.endpoints[index];
           auto page = co_await RunQuery<std::vector<SourceObject>>(
-              {endpoint, listing.prefix}, "list", [&] { return endpoint->backend->List(listing); });
+              {endpoint, listing.prefix}, "list", urgency,
+              [&] { return endpoint->backend->List(listing); });
           if (page) std::ranges::move(*page, std::back_inserter(objects));
           co_return DiscardValue(page);
         });

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/serialization.h"
+#include "source/roster_urgency.h"
 #include "source/source_protocol.h"
 
 namespace tidepool {
@@ -181,7 +182,7 @@ Task<Status> RpcHandler::ReceiveContent(ServerCall& call, ThrottledRequest& requ
 }
 
 Task<Status> RpcHandler::StatObject(ServerCall& call, wire::SourceKeyRequestT& message) {
-  ThrottledRequest request = service_.MakeRequest({});
+  ThrottledRequest request = service_.MakeRequest(GetUrgencyOfKey(message.key));
   if (Status status = co_await request.WaitForAdmission(); !status) co_return status;
   co_return (co_await service_.store().Stat(AddBucket(message.key)))
       .transform([&](SourceObject object) {
@@ -191,7 +192,7 @@ Task<Status> RpcHandler::StatObject(ServerCall& call, wire::SourceKeyRequestT& m
 }
 
 Task<Status> RpcHandler::ListObjects(ServerCall& call, wire::SourceListRequestT& message) {
-  ThrottledRequest request = service_.MakeRequest({});
+  ThrottledRequest request = service_.MakeRequest(GetUrgencyOfKey(message.prefix));
   if (Status status = co_await request.WaitForAdmission(); !status) co_return status;
   SourceListing listing{.prefix = AddBucket(message.prefix),
                         .start_after = AddBucket(message.start_after),

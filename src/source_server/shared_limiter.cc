@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "source/roster_urgency.h"
+
 namespace tidepool {
 namespace {
 
@@ -10,6 +12,8 @@ namespace {
 constexpr Duration kBurst = 20ms;
 // The 0.99 quantile of the standard normal distribution.
 constexpr double kNormalP99 = 2.3263;
+// A metadata node has one read of the roster in progress.
+constexpr size_t kRosterSlotCount = 64;
 
 }  // namespace
 
@@ -58,6 +62,7 @@ bool SharedLimiter::HasCapacityFor(const Urgency& urgency, TimePoint now,
   if (pending_count < max_pending_count / 2) return true;
   const auto job = pending_count_by_job_.find(urgency.job_id);
   const size_t job_pending_count = job == pending_count_by_job_.end() ? 0 : job->second;
+  if (urgency.job_id == kRosterJobId) return job_pending_count < kRosterSlotCount;
   return pending_count + job_pending_count < max_pending_count;
 }
 

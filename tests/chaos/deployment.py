@@ -154,6 +154,7 @@ class Deployment:
             **self.source_tier.get_server_settings(),
             **self.credentials.get_etcd_client_settings(),
             "gc_interval": "3s",
+            "source_lease": "10s",  # Each recovery of an erased etcd waits that long.
             "draft_timeout": f"{DRAFT_TIMEOUT_S}s",
         }
 

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 import tidepool
-from tests.support.cluster import wait_until
+from tests.support.cluster import WITH_SHORT_LEASE, wait_until
 from tests.support.etcd import run_etcdctl
 
 INVALID_ARGUMENT = 2
@@ -40,14 +40,11 @@ def test_metadata_of_two_clusters_is_refused(cluster, other_cluster, dataset, tm
     assert [each.list_versions(dataset) for each in clusters] == [[1], [1]]
 
 
-@pytest.mark.parametrize("own_names", [["meta-0"], ["meta-0", "meta-1"]], ids="+".join)
-def test_client_never_fails_over_to_another_cluster(start_cluster, dataset, tmp_path, own_names):
-    # One of two addresses is accepted only from a cluster that knows no address.
-    roles = ",".join(["etcd", "source", *own_names])
-    clusters = [start_cluster("--only", roles, host_count=0), start_cluster(host_count=0)]
+def test_client_never_fails_over_to_another_cluster(start_cluster, dataset, tmp_path):
+    clusters = [start_cluster(host_count=0) for _ in range(2)]
     for cluster in clusters:
         cluster.publish(dataset, {"shard": b"content"})
-    own_nodes = [clusters[0].processes[name] for name in own_names]
+    own_nodes = clusters[0].get_processes("meta")
     foreign_node = clusters[1].processes["meta-0"]
     config = write_client_config(tmp_path, [*own_nodes, foreign_node], 'metadata_timeout = "3s"')
     foreign_node.stop()
@@ -118,7 +115,7 @@ def test_last_metadata_node_vouches_for_the_other_addresses(other_cluster, datas
 
 
 def test_metadata_of_a_cluster_and_its_copy_is_refused(start_cluster, tmp_path):
-    original = start_cluster("--source", tmp_path / "source", host_count=0)
+    original = start_cluster("--source", tmp_path / "source", WITH_SHORT_LEASE, host_count=0)
     original.publish("tokens", {"shard": b"content"})
     shutil.copytree(tmp_path / "source", tmp_path / "copy")
     copy = start_cluster("--source", tmp_path / "copy", host_count=0)
@@ -136,39 +133,6 @@ def test_metadata_of_a_cluster_and_its_copy_is_refused(start_cluster, tmp_path):
 
 def wait_until_serving(metadata_process):
     wait_until(lambda: "tidepool_meta_members" in metadata_process.get_metrics_text())
-
-
-@pytest.fixture
-def clusters_of_one_source(start_cluster):
-    """A cluster whose source server has stopped, and an empty one that serves its directory."""
-    old = start_cluster("--set=client.metadata_timeout=20s", host_count=0)
-    old.publish("tokens", {"shard": b"1"})
-    old.processes["source"].stop()
-    directory = old.processes["source"].directory / "data"
-    return old, start_cluster(f"--set=source.directory={directory}", host_count=0)
-
-
-def test_recover_refuses_a_source_that_its_running_cluster_cannot_reach(clusters_of_one_source):
-    old, new = clusters_of_one_source
-    assert "cannot reach its source" in new.run("recover", exit_code=CONFLICT).stderr
-    old.stop("--only", "meta")
-    new.run("recover")
-    assert new.list_versions("tokens") == [1]
-
-
-def test_isolated_cluster_lists_no_stale_versions_after_a_takeover(
-    clusters_of_one_source, tmp_path
-):
-    old, new = clusters_of_one_source
-    for process in old.get_processes("meta"):
-        process.pause()
-    new.run("recover")
-    new.publish("tokens", {"shard": b"2"})
-    for process in old.get_processes("meta"):
-        process.resume()
-    config = write_client_config(tmp_path, old.get_processes("meta"), 'metadata_timeout = "5s"')
-
-    old.run("ls", "tokens", "--versions", "--config", config, exit_code=UNAVAILABLE)
 
 
 def test_copy_of_etcd_does_not_serve_while_its_original_answers(start_cluster, tmp_path):
@@ -196,7 +160,7 @@ def test_copy_of_etcd_does_not_serve_while_its_original_answers(start_cluster, t
 
     copy.run("delete", "tokens@1", exit_code=UNAVAILABLE)
 
-    assert "also has this source's catalog" in node.log_file.read_text()
+    assert "etcd has moved" in node.log_file.read_text()
     original.start("--only", "meta")
     assert original.run("cat", "tokens/shard").stdout == b"content"
 

@@ -114,13 +114,15 @@ def test_refused_retry_of_an_effective_commit_is_no_final_error(start_cluster, r
     assert failure.value.is_retryable, failure.value
 
 
-def expire_certificate(cluster, server):
+def expire_certificate(cluster, server, identity="meta"):
     validity = "-not_before 20200101000000Z -not_after 20200102000000Z"
-    command = f"openssl x509 -in meta.crt -CA ca.crt -CAkey ca.key {validity} -out expired.crt"
+    command = (
+        f"openssl x509 -in {identity}.crt -CA ca.crt -CAkey ca.key {validity} -out expired.crt"
+    )
     subprocess.run(command.split(), cwd=cluster.credentials, check=True)
     server.stop()
     config = server.config_file
-    config.write_text(config.read_text().replace("/meta.crt", "/expired.crt"))
+    config.write_text(config.read_text().replace(f"/{identity}.crt", "/expired.crt"))
     server.start(wait=False)
 
 
@@ -145,6 +147,19 @@ def test_client_leaves_a_refusing_address(start_cluster, mistake):
     healthy_server.start()
 
     assert len(client.list_versions("tokens")) == 1
+
+
+def test_client_bypasses_a_node_with_an_expired_certificate(start_cluster):
+    cluster = start_cluster("--secure", host_count=1)
+    cluster.publish("tokens", {"shard": b"1"})
+    running_client = tidepool.Client(cluster.get_client_config(0))
+    running_client.open("tokens").close()
+    expire_certificate(cluster, cluster.processes["host-0"], "node")
+    wait_until(lambda: b"expired" in cluster.run("doctor", exit_code=None).stdout)
+
+    for client in (running_client, tidepool.Client(cluster.get_client_config(0))):
+        with client.open("tokens", pin="run") as version:
+            assert version.read("shard") == b"1"
 
 
 def test_refusal_is_final_while_the_other_server_is_down(start_cluster):

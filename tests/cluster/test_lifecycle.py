@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from tests.support.cluster import WITHOUT_BACKGROUND_COLLECTION, wait_until
+from tests.support.cluster import WITH_SHORT_LEASE, WITHOUT_BACKGROUND_COLLECTION, wait_until
 from tests.support.trees import MIB, make_bytes
 
 CONTENT = make_bytes(2 * MIB)
@@ -172,7 +172,7 @@ def test_recover_rebuilds_the_catalog_after_every_etcd_disk_is_lost(start_cluste
 
 
 def test_new_cluster_recovers_from_a_copy_of_the_source(start_cluster, tmp_path):
-    original = start_cluster("--source", tmp_path / "source", host_count=0)
+    original = start_cluster("--source", tmp_path / "source", WITH_SHORT_LEASE, host_count=0)
     original.publish("model", {"weights": CONTENT})
     original.stop()
     shutil.copytree(tmp_path / "source", tmp_path / "backup")

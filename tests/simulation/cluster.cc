@@ -48,6 +48,7 @@ void AddMetadataNode(Cluster& cluster, const Address& address, const SourceConfi
   const MetaConfig config{.listen = address,
                           .source = source,
                           .member_timeout = DrawDuration(cluster.simulator.random(), 2s, 60s),
+                          .source_lease = kSourceLease,
                           .gc_interval = DrawDuration(cluster.simulator.random(), 1s, 20s),
                           .draft_timeout = kDraftTimeout};
   const std::string name = ParseHostPort(address)->host;

@@ -11,6 +11,8 @@
 namespace tidepool::simulation {
 
 inline constexpr Duration kDraftTimeout = 30s;
+// Short enough to end in an outage of the source, and for a recovery to finish among the faults.
+inline constexpr Duration kSourceLease = 8s;
 inline constexpr double kLinkRate = 200e6;
 
 // The real source, metadata and node code on simulated machines, in a topology drawn from the

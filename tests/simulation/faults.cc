@@ -203,10 +203,17 @@ struct Fault {
     SimProcess& process =
         cluster.simulator.AddMachine(std::format("second-{:x}", random())).AddProcess();
     MemoryCatalogServer catalog;
+    // Its processes differ from those of every other etcd.
+    std::ranges::fill(catalog.restart_counts,
+                      std::hash<std::string>()(process.machine().name()) >> 33);
     const Address address = process.machine().name() + ":7600";
-    const auto service = co_await MetaService::Start(
-        process, {.listen = address, .source = cluster.source, .gc_interval = 1s},
-        {.catalog = std::make_unique<MemoryCatalog>(process, catalog)});
+    const auto service =
+        co_await MetaService::Start(process,
+                                    {.listen = address,
+                                     .source = cluster.source,
+                                     .source_lease = kSourceLease,
+                                     .gc_interval = 1s},
+                                    {.catalog = std::make_unique<MemoryCatalog>(process, catalog)});
     RpcClient rpc(process, {});
     MetaClient client(process, rpc, {.metadata = {address}});
     if (!co_await client.Recover()) co_return;

@@ -20,6 +20,7 @@ class Host final : public SimulatedProcessTable {
   [[nodiscard]] SimMachine& machine() const { return machine_; }
 
   [[nodiscard]] ProcessIdentity GetOwnIdentity() const override { return MakeIdentity(1); }
+  [[nodiscard]] std::string GetMachineId() const override { return machine_.name(); }
   [[nodiscard]] std::optional<ProcessIdentity> FindProcess(int32_t pid) const override;
   [[nodiscard]] bool HasExited(const ProcessIdentity& process) const override {
     return !live_pids_.contains(process.pid);

@@ -19,6 +19,8 @@ COMMAND_TIMEOUT_S = 240
 SANITIZER_REPORT = re.compile(r"(ERROR|WARNING): \w+Sanitizer|: runtime error: ")
 # For tests that check the report of `tidepool gc`, which omits what a background collection freed.
 WITHOUT_BACKGROUND_COLLECTION = "--set=meta.gc_interval=0"
+# For a cluster whose source, or a copy of it, is recovered into another etcd, which waits that long.
+WITH_SHORT_LEASE = "--set=meta.source_lease=2s"
 
 
 def wait_until(predicate, timeout_s=60):

@@ -1,0 +1,110 @@
+#include "meta/meta_testing.h"
+
+namespace tidepool {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// A reader holds a pin on the deleted version 1 through its host's node.
+class LostPinTest : public ClusterTest {
+ protected:
+  LostPinTest() {
+    Publish("a");
+    Run(host.agent->WaitUntilJoined());
+    plan = Require(reader.Open({kDataset}));
+    Delete(1);
+  }
+
+  void LoseCatalog() {
+    etcd.Restart({});
+    Require(client.Recover());
+  }
+
+  void LoseNodeState() {
+    host.RemoveStateFile("pins");
+    StartNode(host);
+  }
+
+  void EndWaitAndCollect() {
+    simulator.RunFor(15s);
+    Require(client.ReleaseHost("host", /*only_if_awaited=*/true));
+    Collect();
+  }
+
+  Host& host = AddHost("host");
+  MetaClient& reader = AddReader(host, 100);
+  ReadPlan plan;
+};
+
+TEST_F(LostPinTest, ReaderReplacesAPinThatItsNodeAndTheCatalogHaveLost) {
+  host.StopNode();
+  etcd.Restart({});
+  LoseNodeState();
+  Require(client.Recover());
+  EndWaitAndCollect();
+  EXPECT_TRUE(IsIntact(plan.manifest_root));
+  ASSERT_THAT(ListPins(), SizeIs(1));
+
+  Require(reader.Close(kDataset, plan.pin));
+  EXPECT_THAT(ListPins(), IsEmpty());
+}
+
+TEST_F(LostPinTest, ReaderReplacesALostPinWhileItsNodeIsDown) {
+  host.StopNode();
+  LoseCatalog();
+  EndWaitAndCollect();
+  EXPECT_TRUE(IsIntact(plan.manifest_root));
+
+  StartNode(host);
+  simulator.RunFor(15s);
+  Require(reader.Close(kDataset, plan.pin));
+  simulator.RunFor(15s);
+  EXPECT_THAT(ListPins(), IsEmpty());
+}
+
+TEST_F(LostPinTest, ProcessReplacesALostPinThatItShares) {
+  MetaClient& worker = AddReader(host, 101);
+  const ReadPlan copy =
+      Require(worker.Open({.dataset = kDataset, .version = 1, .parent_pin = plan.pin}));
+  Require(reader.Close(kDataset, plan.pin));
+  host.StopNode();
+  etcd.Restart({});
+  LoseNodeState();
+  Require(client.Recover());
+  EndWaitAndCollect();
+  EXPECT_TRUE(IsIntact(plan.manifest_root));
+
+  Require(worker.Close(kDataset, copy.pin));
+  EXPECT_THAT(ListPins(), IsEmpty());
+}
+
+TEST_F(LostPinTest, ReaderReplacesALostReplacement) {
+  for (int loss_index = 0; loss_index < 2; ++loss_index) {
+    host.StopNode();
+    LoseCatalog();
+    LoseNodeState();
+    EndWaitAndCollect();
+    EXPECT_TRUE(IsIntact(plan.manifest_root));
+  }
+  Require(reader.Close(kDataset, plan.pin));
+  EXPECT_THAT(ListPins(), IsEmpty());
+}
+
+TEST_F(LostPinTest, OutageOfTheNodeAloneCreatesNoPin) {
+  host.StopNode();
+  simulator.RunFor(1min);
+  EXPECT_THAT(ListPins(), SizeIs(1));
+}
+
+TEST_F(LostPinTest, ReleasedPinIsNotReplaced) {
+  Require(reader.Open({kDataset, Publish("b")}));
+  host.StopNode();
+  simulator.RunFor(10s);
+  Require(client.ReleaseHost("host"));
+  simulator.RunFor(1min);
+  EXPECT_THAT(ListPins(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tidepool

@@ -1,0 +1,179 @@
+#include "meta/meta_testing.h"
+
+namespace tidepool {
+namespace {
+
+using testing::HasSubstr;
+using testing::SizeIs;
+
+class SourceLeaseTest : public ClusterTest {
+ protected:
+  SourceLeaseTest() {
+    RestartEtcdAt({kEtcdEndpoint, "etcd:2379"});
+    Publish("a");
+    Require(client.CreatePin(kDataset, 1, "run"));
+    Run(host.agent->WaitUntilJoined());
+    simulator.RunFor(5s);
+  }
+
+  void SetSourceSilent(bool is_silent) {
+    for (MetaNode& node : metas) {
+      node.breakpoint.is_source_silent = is_silent;
+      node.breakpoint.Resume();
+    }
+  }
+
+  void RestartEtcdAt(std::vector<Address> endpoints) {
+    for (MetaNode& node : metas) node.service.reset();
+    config.etcd.endpoints = std::move(endpoints);
+    etcd.Restart(etcd.data);
+    for (const size_t index : {0, 1}) StartMeta(index);
+    simulator.RunFor(10s);
+  }
+
+  void RestartWithLease(size_t index, Duration lease) {
+    config.source_lease = lease;
+    StartMeta(index);
+    simulator.RunFor(3s);
+  }
+
+  // Starts a second cluster, of one metadata node, on the same source and at equal etcd endpoints.
+  void StartOtherMeta(Duration lease) {
+    other_service.reset();
+    MetaConfig other_config = config;
+    other_config.listen = "other:7600";
+    other_config.source_lease = lease;
+    other_service = Require(
+        MetaService::Start(other_process, other_config,
+                           {std::make_unique<MemoryCatalog>(other_process, other_etcd),
+                            std::make_unique<InterceptedSource>(*source, other_breakpoint)}));
+  }
+
+  Duration MeasureRecovery(MetaClient& administrator) {
+    const TimePoint start = other_process.clock().Now();
+    Require(administrator.Recover());
+    return other_process.clock().Now() - start;
+  }
+
+  void ExpectNoStaleAnswerAfterTakeover() {
+    Require(other_client.Recover());
+    Require(other_client.DeleteVersion(kDataset, 1));
+    EXPECT_THAT(Run(short_timeout_client.ListVersions(kDataset)),
+                FailsWith(ErrorCode::kUnavailable));
+    EXPECT_THAT(Run(reader.Open({kDataset})), FailsWith(ErrorCode::kUnavailable));
+  }
+
+  Host& host = AddHost("host");
+  MetaClient& reader = AddReader(host, 100);
+  MetaClient& short_timeout_client =
+      AddClient(client_machine, {.metadata = {addresses[0]}, .retry_timeout = 2s});
+  SimProcess& other_process = simulator.AddMachine("other").AddProcess();
+  MemoryCatalogServer other_etcd{.restart_counts = {100, 100, 100}};
+  Breakpoint other_breakpoint;
+  std::unique_ptr<MetaService> other_service;
+  MetaClient& other_client = AddClient(client_machine, {.metadata = {"other:7600"}});
+};
+
+TEST_F(SourceLeaseTest, OnlyLatestAndListingsFailAfterTheLease) {
+  SetSourceSilent(true);
+  simulator.RunFor(115s);
+  EXPECT_THAT(Run(reader.Open({kDataset})), IsOk());
+  EXPECT_THAT(Run(client.ListDatasets()), IsOk());
+
+  simulator.RunFor(5s);
+  const Result<ReadPlan> latest = Run(reader.Open({kDataset}));
+  ASSERT_THAT(latest, FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(Run(reader.Open({.dataset = kDataset, .draft = "a"})),
+              FailsWith(ErrorCode::kUnavailable));
+  const auto datasets = Run(client.ListDatasets());
+  ASSERT_THAT(datasets, FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(datasets.error().message, HasSubstr("source_lease"));
+  EXPECT_THAT(Run(client.ListVersions(kDataset)), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(Run(client.ListPins({})), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(Run(reader.Open({kDataset, 1})), IsOk());
+  EXPECT_THAT(Run(reader.Open({.dataset = kDataset, .named_pin = "run"})), IsOk());
+
+  SetSourceSilent(false);
+  EXPECT_THAT(Run(reader.Open({kDataset})), IsOk());
+}
+
+TEST_F(SourceLeaseTest, IsolatedClusterGivesNoStaleAnswerAfterATakeover) {
+  StartOtherMeta(2s);
+  SetSourceSilent(true);
+  ExpectNoStaleAnswerAfterTakeover();
+}
+
+TEST_F(SourceLeaseTest, WaitOutlastsARenewalJustBeforeTheClaim) {
+  StartOtherMeta(2s);
+  SetSourceSilent(true);
+  other_breakpoint.held_key_part = "/recovery";  // It follows the takeover request.
+  const auto recovery = Start(other_client.Recover());
+  simulator.RunFor(3min);
+  // The nodes read the source again, and their objection is too late.
+  SetSourceSilent(false);
+  simulator.RunFor(3s);
+  SetSourceSilent(true);
+  other_breakpoint.held_key_part.clear();
+  other_breakpoint.Resume();
+  ASSERT_THAT(Await(recovery), IsOk());
+  Require(other_client.DeleteVersion(kDataset, 1));
+  EXPECT_THAT(Run(short_timeout_client.ListVersions(kDataset)), FailsWith(ErrorCode::kUnavailable));
+}
+
+TEST_F(SourceLeaseTest, InterruptedRecoveryWaitsAgain) {
+  StartOtherMeta(2s);
+  SetSourceSilent(true);
+  ASSERT_THAT(Run(WithTimeout(other_process.clock(), 20s, other_client.Recover())),
+              FailsWith(ErrorCode::kDeadlineExceeded));
+  StartOtherMeta(2s);
+  ExpectNoStaleAnswerAfterTakeover();
+}
+
+TEST_F(SourceLeaseTest, RecoveryWaitsForTheLongestLeaseOfTheEpoch) {
+  RestartWithLease(0, 10min);
+  RestartWithLease(1, 2s);
+  StartOtherMeta(2s);
+  SetSourceSilent(true);
+  ExpectNoStaleAnswerAfterTakeover();
+}
+
+TEST_F(SourceLeaseTest, RecoveryInTheSameEtcdDoesNotWaitAndAppliesAShorterLease) {
+  RestartWithLease(0, 2s);
+  RestartWithLease(1, 2s);
+  EXPECT_LT(MeasureRecovery(client), 10s);
+
+  for (MetaNode& node : metas) node.service.reset();
+  StartOtherMeta(2s);
+  EXPECT_LT(MeasureRecovery(other_client), 15s);
+}
+
+TEST_F(SourceLeaseTest, RecoveryOfAnEmptiedEtcdWaitsUnlessItsEndpointsAreLoopback) {
+  etcd.Restart({});
+  EXPECT_GT(MeasureRecovery(client), config.source_lease);
+
+  RestartEtcdAt({kEtcdEndpoint});
+  etcd.Restart({});
+  EXPECT_LT(MeasureRecovery(client), 10s);
+}
+
+TEST_F(SourceLeaseTest, SuspensionOfTheMachineEndsTheLease) {
+  Duration suspended_time{};
+  MetaNode& node = metas[0];
+  node.service.reset();
+  config.listen = addresses[0];
+  node.service = Require(MetaService::Start(
+      node.process, config,
+      {std::make_unique<MemoryCatalog>(node.process, etcd),
+       std::make_unique<InterceptedSource>(*source, node.breakpoint),
+       [&] { return node.process.clock().Now().time_since_epoch() + suspended_time; }}));
+  simulator.RunFor(3s);
+  SetSourceSilent(true);
+  simulator.RunFor(1s);
+  EXPECT_THAT(Require(short_timeout_client.ListVersions(kDataset)), SizeIs(1));
+  suspended_time = 2min;
+  EXPECT_THAT(Run(short_timeout_client.ListVersions(kDataset)), FailsWith(ErrorCode::kUnavailable));
+  node.service.reset();
+}
+
+}  // namespace
+}  // namespace tidepool
