@@ -16,3 +16,6 @@
 - **Test.** `test_unclosed_arrow_stream_is_discarded` in `test_fsspec_failures.py`. The two programs are
   `test_arrow_stream_passed_to_a_native_writer_is_committed` and `test_arrow_stream_destroyed_by_a_native_call_is_discarded`, which
   is expected to fail.
+
+**No fix exists.** Local files and s3fs [store the same prefix](file-commits.md#what-remains). The last test is now
+`test_arrow_stream_destroyed_by_a_native_call_leaves_the_previous_version`, since retention keeps the earlier content.

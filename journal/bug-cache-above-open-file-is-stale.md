@@ -1,6 +1,6 @@
 # A cache above an archive whose `fo` is an `OpenFile` keeps its first version
 
-- **Found by** the model-run tester `tpy5`. **Open.**
+- **Found by** the model-run tester `tpy5`.
 - **Symptom.** `filecache` with `target_options={"fo": fsspec.open("tidepool://DATASET/a.zip")}` returns the old member after a publication, even
   with a new `OpenFile` and `check_files=True`.
 - **Cause.** The `repr` of an `OpenFile` has only its path, so fsspec reuses the layer. `_caches_unnumbered_archive` accepts only a `str`.
@@ -8,3 +8,6 @@
   [regressions](bug-freed-layer-closes-archive.md).
 - **Workaround.** Pass the URL as `fo`.
 - **Test.** `test_cache_above_an_archive_open_file_resolves_latest_again` in `test_fsspec_versions.py` is expected to fail.
+
+**Closed.** Such a cache is refused when it is created, unless it skips the instance cache, and `dir://` is rebuilt for each request.
+The tests are in `test_fsspec_archive_layers.py`.

@@ -22,3 +22,6 @@ those whose finalizer closes the file, as with a pyarrow stream that compresses 
 - If an archive's `close` also closed a passed file, a later exception in that file's `with` block could not discard it.
 
 `test_file_that_only_a_finalizer_closes_is_committed` is expected to fail.
+
+**No fix exists.** `test_file_that_only_a_finalizer_closes_is_discarded` now runs both programs, and a [control](file-commits.md#what-remains)
+shows what committing them costs.

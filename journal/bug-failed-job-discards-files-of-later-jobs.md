@@ -13,3 +13,5 @@
 - **Test.** `test_job_after_a_failed_job_commits_its_file` and `test_cleanup_after_a_failed_job_discards_the_file` in
   `test_fsspec_failures.py`. The two programs are `test_wrapper_with_the_prefix_of_a_failed_job_is_discarded` and
   `test_job_after_a_failed_job_commits_without_a_block`, which is expected to fail.
+
+**Closed.** [Only the opener commits a file](file-commits.md). A job inherits no exception, and must open its file itself.

@@ -9,3 +9,6 @@
   the file from that of a running `get` on another host.
 - **Cost:** The file uses its space until the user removes it.
 - **Test:** `test_temporary_file_of_a_killed_get_is_refused`.
+
+**Extended.** fsspec's `put` and `rsync` scan directories themselves, and its `get` omits the suffix `.tmp`, so three of four pairs still
+published the file. A draft now refuses the key of either form, which covers every upload. The test is `test_killed_downloads.py`.

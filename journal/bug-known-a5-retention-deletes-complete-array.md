@@ -27,3 +27,5 @@
 - **Test.** `test_retention_keeps_the_previous_save_of_a_process`, and
   `test_retention_keeps_the_version_before_an_overwrite` in `test_fsspec_failures.py`, whose second case is expected to
   fail.
+
+**Closed.** [Retention now waits for a complete version](partial-version-retention.md). The tests are in `test_retention.py`.

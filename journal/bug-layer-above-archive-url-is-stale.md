@@ -1,6 +1,6 @@
 # A layer above an archive whose `fo` is a URL keeps its first version
 
-- **Found by** a model-run tester. **Fixed for a cache directly above the archive, open for `dir://`.**
+- **Found by** a model-run tester.
 - **Symptom.** `filecache` or `dir` with `target_options={"fo": "tidepool://..."}` returned the old member after a publication.
 - **Cause.** `creates_tidepool_target` examined only `target_protocol`, so fsspec reused the layer with its first archive.
 - **Fix.** For a cache directly above a zip or tar archive, it also examines `fo`, unless that has a version number.
@@ -12,3 +12,6 @@
 - **Test.** `test_layer_above_an_archive_url_resolves_latest_again` in `test_fsspec_versions.py`, whose `dir` case is expected to fail.
   `test_open_member_outlives_its_directory_layer_above_an_archive_url` and `test_cache_above_equal_archive_directories_reuses_its_storage`
   cover the attempt's regressions.
+
+**Closed.** Every layer above such a URL, at any depth, is rebuilt for each request. The attempt's regressions do not return, because a
+member references its `dir://` layer and a numbered URL stays cached. The tests are in `test_fsspec_archive_layers.py`.

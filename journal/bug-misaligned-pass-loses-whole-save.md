@@ -6,3 +6,5 @@
 - **Status.** Open, with an expected failure. A job that writes the state file first in each save makes the same commits. Save in
   a transaction.
 - **Test.** `test_retention_keeps_a_save_whose_last_file_was_written_first` in `test_fsspec_failures.py`.
+
+**Closed.** [Retention now waits for a complete version](partial-version-retention.md). The test is `test_save_whose_last_file_was_written_first_survives`.

@@ -1,4 +1,4 @@
-# The consumer of a queue commits a truncated file (open)
+# The consumer of a queue commits a truncated file
 
 - **Found by** a model-run tester.
 - **Symptom.** A writer raises, and its `finally` puts the file into a queue. The consumer's `close` commits the prefix.
@@ -14,3 +14,5 @@
   `close` after `await to_thread(open)`.
 - **Test.** In `test_fsspec_failures.py`, the two programs are `test_queue_consumer_commits_during_a_later_exception_of_the_writer`
   and `test_close_by_a_queue_consumer_during_an_exception`, which is expected to fail.
+
+**Closed.** [Only the opener commits a file](file-commits.md), so the consumer's `close` is refused in both programs.

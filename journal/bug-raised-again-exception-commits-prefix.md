@@ -23,3 +23,6 @@ The handler's own file commits its prefix, as in e71df29, if the exception is ra
 
 `with file_system.open(path, "wb")` discards after any exception. The expected failures are marked `RAISED_AGAIN_XFAIL` in
 `test_fsspec_failures.py`.
+
+**Closed, except for a bare `raise` before a `close` in `finally` or by a native wrapper.** An exception that is raised again now
+[discards the file](file-commits.md), even a complete report.

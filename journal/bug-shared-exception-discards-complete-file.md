@@ -9,3 +9,5 @@
   the closing thread's entries everywhere would still discard the report of a handler that catches a second `result()`.
 - **Cost.** A `close` in a handler's `finally` [commits a prefix](bug-raised-again-exception-commits-prefix.md#what-remains) again.
 - **Test.** `test_handler_commits_although_its_exception_is_received_again` and the test after it in `test_fsspec_failures.py`.
+
+**Reversed.** Sparing the report committed prefixes, so [its `close` raises again](file-commits.md#cost).
