@@ -39,6 +39,15 @@ fewer than N complete ones. It is no `problem` of `status`, since no request fai
 The list comes from the metadata node's cached records. A dataset without a retention costs one comparison, and the scan of another ends at
 its Nth complete version. A reply has at most 20 names, which also bounds the time series.
 
+| Datasets of five partial versions | `get_cluster_status` ms: least, median and most of 9 calls on a loaded machine |
+|---|--:|
+| None | 4.7, 4.9, 7.8 |
+| 1,000 without a retention | 5.0, 5.7, 13.7 |
+| 1,000 that wait | 8.1, 8.9, 22.8 |
+
+A cluster of 1f1213b with `--keep 1` and a killed overwrite was also upgraded, and three more processes of that release overwrote the files. The
+whole copy stayed readable, and the mark deleted every earlier version.
+
 ## Cost
 
 A dataset that is written only file by file frees nothing until it is marked, and its records stay in etcd.

@@ -61,10 +61,10 @@ def test_each_operation_retains_the_transaction_that_it_changed(
     file_system, client, dataset, list_contents, tmp_path, operation
 ):
     expected = {"a": b"old", "b": b"other", "model.ckpt": b"old"}
-    file_system.pipe(f"{dataset}/a", b"")  # Every later version is partial.
+    file_system.pipe(f"{dataset}/model.ckpt", expected["model.ckpt"])
     client.set_retention(dataset, 1)
     with file_system.transaction:
-        file_system.pipe({f"{dataset}/{key}": content for key, content in expected.items()})
+        file_system.pipe({f"{dataset}/{key}": expected[key] for key in "ab"})
     (tmp_path / "input").write_bytes(b"new")
     {
         "open": lambda: write_url(f"{dataset}/a", b"new"),
@@ -77,6 +77,7 @@ def test_each_operation_retains_the_transaction_that_it_changed(
     for index in range(3):
         with file_system.transaction:
             file_system.pipe(f"{dataset}/log", b"%d" % index)
+    assert all(info.is_partial for info in client.list_versions(dataset))
     contents = list_contents()
     assert expected in contents
     assert [item["log"] for item in contents if "log" in item] == [b"2"]
