@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import operator
 import sys
 from typing import TYPE_CHECKING, Any
@@ -47,17 +46,15 @@ def find_sampler(loader: Any, depth: int = _MAX_WRAPPER_DEPTH) -> TrainerSampler
         if (sampler := find_sampler(member, depth - 1)) is not None
         and operator.length_hint(member) == operator.length_hint(loader)
     ]
-    return samplers[0] if len(samplers) == 1 and read_state(loader, samplers[0]) else None
+    return samplers[0] if len(samplers) == 1 and _forwards_state(loader) else None
 
 
 def is_wrapper(loader: Any, sampler: TrainerSampler) -> bool:
     return getattr(loader, "sampler", None) is not sampler
 
 
-def read_state(loader: Any, sampler: TrainerSampler) -> dict[str, Any]:
-    """Return the position of `loader`, or nothing. A wrapper's may be behind that of `sampler`."""
-    if is_wrapper(loader, sampler):
-        # Raised if the loader has not started, and the other loaders of its dataset disagree.
-        with contextlib.suppress(ConflictError):
-            return dict(find_state(loader.state_dict()) or {})
-    return sampler.get_state()
+def _forwards_state(wrapper: Any) -> bool:
+    try:
+        return find_state(wrapper.state_dict()) is not None
+    except ConflictError:  # Only a loader's `state_dict` raises it.
+        return True

@@ -116,15 +116,14 @@ def test_each_pass_is_the_next_epoch(version, job, data):
 @given(old_job=jobs, new_job=jobs, data=st.data())
 def test_state_resumes_in_any_other_job(version, old_job, new_job, data):
     new_job = new_job._replace(sample_count=old_job.sample_count)
-    step_count = draw_step_count(data, len(old_job.predict_batches(0, 1)))
+    common_batch_count = len(old_job.predict_batches(old_job.world_size - 1, 1))
+    step_count = draw_step_count(data, common_batch_count)
     states = []
     for rank in range(old_job.world_size):
         loader = old_job.create_loader(old_job.create_dataset(version, rank))
         loader.set_epoch(1)
-        if len(loader) >= step_count:
-            expected = old_job.predict_batches(rank, 1)[:step_count]
-            assert take_batches(loader, step_count) == expected
-            states.append(loader.state_dict())
+        assert take_batches(loader, step_count) == old_job.predict_batches(rank, 1)[:step_count]
+        states.append(loader.state_dict())
     assert all(state == states[0] for state in states)
 
     is_finished = step_count == len(old_job.predict_batches(0, 1))

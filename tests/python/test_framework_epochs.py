@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 import torch
+from accelerate import Accelerator
 from accelerate.data_loader import prepare_data_loader, skip_first_batches
 from lightning.fabric import Fabric
 from lightning.pytorch.callbacks import Callback, LearningRateFinder
@@ -108,6 +109,22 @@ def test_skipping_batches_of_an_unprepared_loader_is_refused(version, rank):
     loader.dataset.set_epoch(1)
     with pytest.raises(tidepool.ConflictError, match="prepare the loader"):
         next(iter(skip_first_batches(loader, 1)))
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize("worker_count", [0, 1])
+def test_calls_of_the_hugging_face_trainer_resume_a_later_epoch(
+    version, epochs, is_prepared, worker_count
+):
+    Accelerator(cpu=True)
+    original = DataLoader(TokenWindowDataset(version, 1), 4, num_workers=worker_count)
+    original = prepare_data_loader(original, None, 1, 0) if is_prepared else original
+    for epoch, skipped_count in ((2, 3), (3, 0), (4, 0)):
+        loader = skip_first_batches(original, skipped_count) if skipped_count else original
+        for target in (loader, getattr(loader.batch_sampler, "batch_sampler", None)):
+            if hasattr(target, "set_epoch"):
+                target.set_epoch(epoch)
+        assert take_batches(loader) == epochs[epoch][skipped_count:]
 
 
 @pytest.mark.parametrize("process_index", range(2))
@@ -495,13 +512,7 @@ def test_thread_of_a_wrapper_is_no_hook(version, epochs, tmp_path):
         (ForwardingLoader, "on_train_start"),
         (ForwardingLoader, "on_train_epoch_start"),
         (ForwardingLoader, "on_train_epoch_end"),
-        pytest.param(
-            PrefetchingLoader,
-            "on_train_epoch_start",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it resembles the wrapper's thread"
-            ),
-        ),
+        (PrefetchingLoader, "on_train_epoch_start"),
     ],
 )
 def test_example_batch_of_a_wrapper_in_a_thread_consumes_nothing(
@@ -514,7 +525,6 @@ def test_example_batch_of_a_wrapper_in_a_thread_consumes_nothing(
     assert model.batches == epochs[0] + epochs[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the same loader undoes a pass")
 def test_example_batch_of_a_wrapper_in_a_thread_leaves_the_next_fit_whole(
     version, epochs, tmp_path
 ):
@@ -527,7 +537,6 @@ def test_example_batch_of_a_wrapper_in_a_thread_leaves_the_next_fit_whole(
     assert model.batches == epochs[0] + epochs[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a finished pass is not undone")
 def test_whole_pass_of_a_wrapper_in_a_thread_consumes_nothing(version, epochs, tmp_path):
     loader = ForwardingLoader(DataLoader(TokenWindowDataset(version, 1), 4))
     model = RecordingModel()
@@ -571,7 +580,8 @@ def test_passes_of_early_hooks_consume_nothing(version, epochs, tmp_path, is_new
     model.setup = model.on_fit_start = model.on_train_epoch_start = read_passes
     create_trainer(tmp_path, max_epochs=2, reload_dataloaders_every_n_epochs=1).fit(model)
     assert model.batches == epochs[0] + epochs[1]
-    assert passes[1::4] == [epochs[0], epochs[0], epochs[0], epochs[1]]
+    if not is_new_loader:  # From `on_train_start`, each pass starts at the trainer's position.
+        assert passes[9::4] == epochs[:2]
 
 
 @pytest.mark.parametrize("reader", ["example", "whole_pass", "iterator"])
@@ -618,12 +628,16 @@ def test_resume_after_the_training_step_has_read(version, epochs, tmp_path, batc
     assert model.batches + resumed.batches == epochs[0]
 
 
-def test_training_step_advances_the_validation_loader(version, epochs, tmp_path):
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_training_step_advances_only_a_copy_of_the_validation_loader(
+    version, epochs, tmp_path, is_copy
+):
     training, validation = (DataLoader(TokenWindowDataset(version, 1), 4) for _ in range(2))
     model, batches = RecordingModel(), []
-    call_in_step(model, "training_step", lambda: batches.extend(take_batches(validation, 1)))
+    loader = DataLoader(copy.copy(validation.dataset), 4) if is_copy else validation
+    call_in_step(model, "training_step", lambda: batches.extend(take_batches(loader, 1)))
     create_trainer(tmp_path, max_steps=3).fit(model, training, validation)
-    assert len(set(map(tuple, batches))) == 3
+    assert batches == (epochs[0][:3] if is_copy else epochs[0][:1] * 3)
 
 
 def test_example_batch_leaves_persistent_workers_to_the_trainer(version, epochs, tmp_path):
@@ -697,7 +711,9 @@ def cycle_loader(loader):
 
 
 @pytest.mark.parametrize("is_new_loader", [False, True])
-def test_passes_of_validation_steps_continue_each_other(version, epochs, tmp_path, is_new_loader):
+def test_passes_of_validation_steps_leave_the_training_whole(
+    version, epochs, tmp_path, is_new_loader
+):
     dataset, model, batches = TokenWindowDataset(version, 1), RecordingModel(), []
     training, validation = DataLoader(dataset, 4), DataLoader(TokenWindowDataset(version, 1), 4)
 
@@ -707,14 +723,16 @@ def test_passes_of_validation_steps_continue_each_other(version, epochs, tmp_pat
     call_in_step(model, "validation_step", read_support_batch)
     trainer = create_trainer(tmp_path, max_epochs=2, num_sanity_val_steps=0, limit_val_batches=3)
     trainer.fit(model, training, validation)
-    assert batches == epochs[1][:3] + epochs[2][:3]
+    indexes = range(3) if is_new_loader else [0] * 3
+    assert batches == [epochs[epoch][index] for epoch in (1, 2) for index in indexes]
     assert model.batches == epochs[0] + epochs[1]
 
 
 @pytest.mark.parametrize("method_name", ["training_step", "on_train_batch_start"])
-def test_cycled_training_loader_delivers_whole_epochs(version, epochs, tmp_path, method_name):
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_cycled_loader_leaves_the_training_whole(version, epochs, tmp_path, method_name, is_copy):
     loader, model, batches = DataLoader(TokenWindowDataset(version, 1), 4), RecordingModel(), []
-    iterator = cycle_loader(loader)
+    iterator = cycle_loader(DataLoader(copy.copy(loader.dataset), 4) if is_copy else loader)
 
     def read_batches(*_):
         batches.extend(take_batches(iterator, 3))
@@ -724,7 +742,10 @@ def test_cycled_training_loader_delivers_whole_epochs(version, epochs, tmp_path,
     else:
         setattr(model, method_name, read_batches)
     create_trainer(tmp_path, max_epochs=2).fit(model, loader)
-    assert batches == list(itertools.chain(*epochs))[1 : 1 + 6 * len(epochs[0])]
+    if is_copy:
+        assert batches == list(itertools.chain(*epochs[:6]))
+    else:  # The second pass starts in the third step.
+        assert batches[:12] == epochs[0][1:] + epochs[0][3:]
     assert model.batches == epochs[0] + epochs[1]
 
 
@@ -768,20 +789,7 @@ def test_example_batch_after_a_resume_at_the_end_of_an_epoch(version, epochs, tm
     assert fit_model(reader, 2, ckpt_path=path) == epochs[1]
 
 
-@pytest.mark.parametrize(
-    "is_copy",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=tidepool.ConflictError,
-                reason="the validation takes the persistent workers",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_copy", [False, True])
 def test_training_step_cycles_a_validation_loader_with_persistent_workers(
     version, epochs, tmp_path, is_copy
 ):
@@ -920,7 +928,6 @@ def test_prebuilt_loader_applies_a_state_of_its_dataset(version, epochs, tmp_pat
     assert model.batches == epochs[0] + epochs[3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy has its original's position")
 def test_state_of_an_example_loader_does_not_reach_a_reloaded_copy(version, epochs, tmp_path):
     dataset, model = TokenWindowDataset(version, 1), RecordingModel()
     examples = DataLoader(dataset, 4)
@@ -993,30 +1000,25 @@ def test_drop_last_in_dataset_and_loader_equalizes_batch_counts(publish_objects,
         assert take_batches(resumed)[0] == expected[step_count]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only whole epochs are checked")
-def test_stateful_loader_resumes_or_refuses_an_uneven_partial_epoch(publish_objects):
+def test_stateful_loader_refuses_an_uneven_partial_epoch(publish_objects):
     version = publish_objects({"tokens": np.arange(12, dtype=np.uint16)})
     single_loader = DataLoader(TokenWindowDataset(version, 1, rank=0, world_size=1), 3)
     next(iter(single_loader))
 
-    def create_loader(rank, state=None):
+    def create_loader(rank, worker_count=0, is_stateful=True):
         dataset = TokenWindowDataset(version, 1, rank=rank, world_size=2, drop_last=False)
-        if state:
-            dataset.load_state_dict(state)
-        return prepare_loader(dataset, rank, 2, 0, even_batches=False, use_stateful_dataloader=True)
+        dataset.load_state_dict(single_loader.state_dict())
+        options = {"even_batches": False, "use_stateful_dataloader": is_stateful}
+        return prepare_loader(dataset, rank, 2, worker_count, **options)
 
-    try:
-        expected = take_batches(create_loader(0, single_loader.state_dict()))
-        loader = create_loader(1, single_loader.state_dict())
-        states = [copy.deepcopy(loader.state_dict()) for _ in loader]
-    except tidepool.InvalidArgumentError:
-        return
-    resumed = create_loader(0)
-    resumed.load_state_dict(states[-1])
-    assert take_batches(resumed) == expected[len(states) :]
+    for rank, worker_count in itertools.product(range(2), range(2)):
+        with pytest.raises(tidepool.InvalidArgumentError, match="3 batches for 2 processes"):
+            next(iter(create_loader(rank, worker_count)))
+    batches = [take_batches(create_loader(rank, is_stateful=False)) for rank in range(2)]
+    tokens = itertools.chain.from_iterable(itertools.chain(*batches))
+    assert sorted(tokens) == sorted(itertools.chain(*take_batches(single_loader)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the finder moves the loader")
 @pytest.mark.parametrize("scenario", ["validation", "prebuilt", "resume"])
 def test_learning_rate_finder_keeps_the_batches(version, epochs, tmp_path, scenario):
     class EpochFinder(LearningRateFinder):

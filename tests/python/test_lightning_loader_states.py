@@ -368,28 +368,59 @@ class StateLoadingModel(Model):
 
 
 SHORT_EPOCH_OPTIONS = {"limit_train_batches": 2, "reload_dataloaders_every_n_epochs": 1}
-IGNORED_STATE_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the trainer's later epoch overrides the state"
-)
+
+
+def create_state_loading_model(version):
+    return StateLoadingModel(lambda: create_source(version, "web"), False)
 
 
 def test_outdated_state_does_not_move_a_reloaded_loader(version, tmp_path):
     assert_resumes_from_every_hook(
-        lambda: StateLoadingModel(lambda: create_source(version, "web"), False),
+        lambda: create_state_loading_model(version),
+        tmp_path,
+        STEP_HOOKS,
+        reload_dataloaders_every_n_epochs=1,
+    )
+
+
+def test_state_that_has_overridden_the_epoch_is_refused_once_outdated(version, tmp_path):
+    first, resumed = (create_state_loading_model(version) for _ in range(2))
+    checkpoints = fit_model(first, tmp_path, hooks=["on_train_epoch_end"], **SHORT_EPOCH_OPTIONS)
+    with pytest.raises(tidepool.ConflictError, match="or load none"):
+        fit_model(resumed, tmp_path / "refused", checkpoints[0], **SHORT_EPOCH_OPTIONS)
+    tokens = [token for _, batch in first.steps[:2] + resumed.steps for token in batch]
+    assert tokens == read_tokens(create_source(version, "web"), 1, 20)
+
+    resumed = Model(lambda _: create_loader(version, 5))
+    fit_model(resumed, tmp_path / "resumed", checkpoints[0], **SHORT_EPOCH_OPTIONS)
+    assert resumed.steps == first.steps[2:]
+
+
+@pytest.mark.parametrize("wrapper_class", [ForwardingLoader, NestingLoader])
+def test_reloaded_wrapper_resumes_short_epochs(version, tmp_path, wrapper_class):
+    assert_resumes_from_every_hook(
+        lambda: Model(lambda _: wrapper_class(create_loader(version, 5))),
         tmp_path,
         STEP_HOOKS,
         **SHORT_EPOCH_OPTIONS,
     )
 
 
-@IGNORED_STATE_XFAIL
+def test_state_that_continues_a_short_epoch_resumes_from_every_hook(version, tmp_path):
+    assert_resumes_from_every_hook(
+        lambda: StateLoadingModel(lambda: create_source(version, "web"), True),
+        tmp_path,
+        STEP_HOOKS,
+        **SHORT_EPOCH_OPTIONS,
+    )
+
+
 def test_reloaded_loader_of_a_new_dataset_continues_its_state(version, tmp_path):
     model = StateLoadingModel(lambda: create_source(version, "web"), True)
     fit_model(model, tmp_path, **SHORT_EPOCH_OPTIONS)
     assert len({token for _, tokens in model.steps for token in tokens}) == SIZES["web"]
 
 
-@IGNORED_STATE_XFAIL
 def test_reloaded_loader_continues_its_state_after_a_resume(version, tmp_path):
     def create_model():
         dataset = create_source(version, "web")

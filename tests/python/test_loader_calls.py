@@ -255,3 +255,51 @@ loader = DataLoader(TokenWindowDataset({version.info.path!r}, 1), 10)
 threading.Thread(target=lambda: (threading.main_thread().join(), print(len(list(loader))))).start()
 """
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "3\n"
+
+
+def create_rank_loaders(version, drop_last=False):
+    """With `drop_last=False`, ranks 0 and 1 have three batches, and the others have two."""
+    return [
+        DataLoader(TokenWindowDataset(version, 1, rank=rank, world_size=7, drop_last=drop_last), 2)
+        for rank in range(7)
+    ]
+
+
+@pytest.mark.parametrize("drop_last", [False, True])
+def test_ranks_have_equal_states_after_each_step_or_all_refuse(version, drop_last):
+    loaders = create_rank_loaders(version, drop_last)
+    iterators = [itertools.chain.from_iterable(itertools.repeat(item)) for item in loaders]
+    for step_count in range(1, 9):
+        for iterator in iterators:
+            next(iterator)
+        for loader in loaders:
+            if drop_last or step_count <= len(loaders[-1]):
+                assert loader.state_dict() == loaders[0].state_dict()
+            else:
+                with pytest.raises(tidepool.ConflictError, match="drop_last=True"):
+                    loader.state_dict()
+
+
+def test_ranks_with_unequal_batch_counts_have_a_state_between_passes(version):
+    loaders = create_rank_loaders(version)
+    for epoch in (1, 2):
+        assert {len(take_batches(loader)) for loader in loaders} == {2, 3}
+        for loader in loaders:
+            assert loader.state_dict() == create_loader(version).state_dict() | {"epoch": epoch}
+    for loader in loaders:
+        loader.load_state_dict(loader.state_dict())
+        next(iter(loader))
+        assert loader.state_dict()["position"] == 14
+
+
+def test_mixture_splits_a_dataset_with_fewer_samples_than_ranks(version, monkeypatch):
+    monkeypatch.setenv("WORLD_SIZE", "40")
+    tokens = []
+    for rank in range(40):
+        monkeypatch.setenv("RANK", str(rank))
+        datasets = {name: TokenWindowDataset(version.info.path, 1) for name in "abcd"}
+        loader = DataLoader(MixtureDataset(datasets, dict.fromkeys(datasets, 1)))
+        tokens += map(int, loader)
+    assert sorted(tokens) == sorted([*range(SAMPLE_COUNT)] * 4)
+    with pytest.raises(tidepool.InvalidArgumentError, match="too few for world_size=40"):
+        next(iter(DataLoader(datasets["a"])))

@@ -40,6 +40,10 @@ class EpochRequests:
             self._sampler.acquire_progress().select_epoch(epoch)
         self._latest_call = epoch, self._sampler.get_progress().cursor
 
+    def record_sampler_call(self, epoch: int) -> None:
+        """Request `epoch` for an unprepared loader. A prepared one follows with `record_call`."""
+        self._requested_epoch = epoch
+
     def clear_calls(self) -> None:
         self._latest_call = self._requested_epoch = None
 

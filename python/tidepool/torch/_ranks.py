@@ -153,16 +153,18 @@ class VersionCheck(_RankCheck):
 class OrderCheck(_RankCheck):
     """Raises `ConflictError` if ranks that split a dataset have different orders or starts."""
 
+    _is_copy = False
+    _submitted_scopes: frozenset[str] = frozenset()
+    _verified_scopes: frozenset[str] = frozenset()
+
     def __init__(self, name: str, order: Order, drop_last: bool, ranks: Ranks | None) -> None:
         self._description = f"{_describe_order(order, Cursor(0))} drop_last={bool(drop_last)}"
         self._ranks = ranks
-        self._is_start_verified = False
-        self._submitted_start: str | None = None
         super().__init__(f"order/{name}", ranks is None)
 
     def __copy__(self) -> Self:
         duplicate = super().__copy__()
-        duplicate._is_start_verified = True  # The other ranks may have no corresponding copy.
+        duplicate._is_copy = True  # The other ranks may have no corresponding copy.
         return duplicate
 
     def verify_order(self) -> None:
@@ -175,24 +177,24 @@ class OrderCheck(_RankCheck):
             )
             self._is_verified = True
 
-    def verify_start(self, order: Order, start: Cursor) -> None:
-        """Compare the first call of each rank. It does not wait, so the later rank raises."""
-        if self._is_start_verified:
+    def verify_start(self, order: Order, start: Cursor, scope: str) -> None:
+        """Compare each rank's first call with `scope`. It does not wait: the later rank raises."""
+        if self._is_copy or scope in self._verified_scopes:
             return
         # The rank that hosts the store may have finished.
         with contextlib.suppress(dist.DistNetworkError):
             if store := self._ensure_submitted():
-                store = dist.PrefixStore("start", store)
-                if not self._submitted_start:
-                    self._submitted_start = _describe_order(order, start)
-                    self._submit_description(store, self._submitted_start)
+                store = dist.PrefixStore(f"start/{scope}", store)
+                if scope not in self._submitted_scopes:
+                    self._submitted_scopes |= {scope}
+                    self._submit_description(store, _describe_order(order, start))
                 _require_agreement(
                     store,
                     "positions",
                     "call load_state_dict and set_epoch alike on every rank, and use a copy.copy "
                     "of the dataset for batches that only one rank reads",
                 )
-                self._is_start_verified = True
+                self._verified_scopes |= {scope}
 
     def _submit_value(self, store: dist.Store) -> None:
         self._submit_description(store, self._description)

@@ -38,6 +38,10 @@ class Schedule(NamedTuple):
     def count_batches(self) -> int:
         return -(-len(self.get_positions()) // self.batch_size)
 
+    def count_common_batches(self) -> int:
+        """Return the number of steps in which every rank has a batch."""
+        return self._replace(rank=self.world_size - 1).count_batches()
+
     def get_batch_positions(self, batch_index: int, batch_count: int = 1) -> range:
         offset = batch_index * self.batch_size
         return self.get_positions()[offset : offset + batch_count * self.batch_size]

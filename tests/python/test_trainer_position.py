@@ -1,0 +1,209 @@
+"""Under a Lightning `Trainer`, a position is the declared one plus one batch for each step."""
+
+import copy
+import itertools
+
+import pytest
+import torch
+from lightning.pytorch.callbacks import LambdaCallback
+
+import tidepool
+from tests.python.test_dataset_frameworks import RecordingModel, create_trainer, take_batches
+from tests.python.test_framework_epochs import create_state, epochs, version  # noqa: F401
+from tests.python.test_lightning_loader_states import ForwardingLoader
+from tidepool.torch import DataLoader, TokenWindowDataset
+
+# ruff: noqa: F811
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::FutureWarning")
+
+
+def create_loader(version, batch_size=4, **options):
+    return DataLoader(TokenWindowDataset(version, 1), batch_size, **options)
+
+
+def save_each_step(output_directory, paths):
+    def save_checkpoint(trainer, *_):
+        paths.append(output_directory / f"{len(paths)}.ckpt")
+        trainer.save_checkpoint(paths[-1])
+
+    return LambdaCallback(on_train_batch_end=save_checkpoint)
+
+
+class FetchingModel(RecordingModel):
+    """Each step fetches up to `fetch_count` batches itself."""
+
+    def __init__(self, fetch_count):
+        super().__init__()
+        self.fetch_count = fetch_count
+
+    def training_step(self, dataloader_iter):
+        batches = [item[0] for item in itertools.islice(dataloader_iter, self.fetch_count)]
+        if not batches:
+            raise StopIteration
+        return sum(map(super().training_step, batches))
+
+    def validation_step(self, dataloader_iter):
+        for batch, _, _ in itertools.islice(dataloader_iter, self.fetch_count):
+            super().validation_step(batch)
+
+
+@pytest.mark.parametrize("fetch_count", [1, 2, 3])
+def test_step_that_fetches_its_batches_resumes(version, epochs, tmp_path, fetch_count):
+    def fit_model(checkpoint_path=None, **options):
+        trainer = create_trainer(tmp_path, max_epochs=2, num_sanity_val_steps=0, **options)
+        loaders = create_loader(version), create_loader(version)
+        trainer.fit(model := FetchingModel(fetch_count), *loaders, ckpt_path=checkpoint_path)
+        assert all(len(set(tokens)) == 30 for tokens in model.validation_tokens.values())
+        return model.batches
+
+    paths, batch_count = [], len(epochs[0])
+    assert fit_model(callbacks=save_each_step(tmp_path, paths)) == epochs[0] + epochs[1]
+    ends = [*range(fetch_count, batch_count, fetch_count), batch_count]
+    for path, end in zip(paths, ends + [batch_count + end for end in ends], strict=True):
+        assert fit_model(path) == (epochs[0] + epochs[1])[end:], path
+
+
+def test_batch_that_collate_fn_discards_counts_as_a_step(version, epochs, tmp_path):
+    def collate_samples(samples):
+        return None if samples[0] == epochs[0][1][0] else torch.stack(samples)
+
+    def fit_model(checkpoint_path=None, **options):
+        loader, model = create_loader(version, collate_fn=collate_samples), RecordingModel()
+        trainer = create_trainer(tmp_path, max_epochs=1, **options)
+        trainer.fit(model, loader, ckpt_path=checkpoint_path)
+        return model.batches
+
+    fit_model(callbacks=save_each_step(tmp_path, paths := []))
+    for step_count in (2, 3):
+        assert fit_model(paths[step_count - 1]) == epochs[0][step_count:]
+
+
+@pytest.mark.parametrize("position", [0, 4, 20])
+def test_state_that_is_loaded_within_an_epoch_is_refused(version, epochs, tmp_path, position):
+    loader, model = create_loader(version), RecordingModel()
+
+    def load_state(*_):
+        if model.global_step == 3:
+            loader.load_state_dict(create_state(version, 0, position))
+            take_batches(loader, 1)
+
+    model.on_train_batch_end = load_state
+    with pytest.raises(tidepool.ConflictError, match="before an epoch's first batch"):
+        create_trainer(tmp_path).fit(model, loader)
+    assert model.batches == epochs[0][:3]
+
+
+def test_state_that_is_loaded_between_epochs_rewinds_the_loader(version, epochs, tmp_path):
+    loader, model = create_loader(version), RecordingModel()
+    state = loader.state_dict()
+    model.on_train_epoch_end = lambda: model.current_epoch or loader.load_state_dict(state)
+    create_trainer(tmp_path).fit(model, loader)
+    assert model.batches == epochs[0] + epochs[0] + epochs[1]
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_wrapper_that_reads_before_the_trainer_starts_is_refused(version, tmp_path, is_resumed):
+    class EagerLoader(ForwardingLoader):
+        def __iter__(self):
+            batches = iter(self.loader)
+            return itertools.chain(list(itertools.islice(batches, 4)), batches)
+
+    trainer, path = create_trainer(tmp_path, max_steps=2), tmp_path / "step-2.ckpt"
+    trainer.fit(RecordingModel(), ForwardingLoader(create_loader(version)))
+    trainer.save_checkpoint(path)
+    model, path = RecordingModel(), path if is_resumed else None
+    with pytest.raises(tidepool.ConflictError, match="when its first batch is requested"):
+        create_trainer(tmp_path).fit(model, EagerLoader(create_loader(version)), ckpt_path=path)
+    assert not model.batches
+
+
+@pytest.mark.parametrize("remedy", ["load_state_dict", "set_epoch"])
+def test_epoch_that_a_loop_has_finished_needs_a_declaration(version, epochs, tmp_path, remedy):
+    loader, model = create_loader(version), RecordingModel()
+    take_batches(loader)
+    with pytest.raises(tidepool.ConflictError, match=r"loader\.set_epoch\(0\)"):
+        create_trainer(tmp_path).fit(model, loader)
+    if remedy == "set_epoch":
+        loader.set_epoch(0)
+    else:
+        loader.load_state_dict(loader.state_dict())
+    create_trainer(tmp_path, max_epochs=1).fit(model, loader)
+    assert model.batches == epochs[0 if remedy == "set_epoch" else 1]
+
+
+def test_example_batches_before_a_fit_are_trained_on(version, epochs, tmp_path):
+    loader, model = create_loader(version), RecordingModel()
+    take_batches(loader, 3)
+    create_trainer(tmp_path, max_epochs=1).fit(model, loader)
+    assert model.batches == epochs[0]
+
+
+@pytest.mark.parametrize("is_new_loader", [False, True])
+@pytest.mark.parametrize("step_count", [3, 8, 11])
+def test_new_trainer_continues_after_the_last_step(
+    version, epochs, tmp_path, step_count, is_new_loader
+):
+    loader, model = create_loader(version), RecordingModel()
+    create_trainer(tmp_path, max_steps=step_count).fit(model, loader)
+    loader = DataLoader(loader.dataset, 4) if is_new_loader else loader
+    create_trainer(tmp_path, max_steps=10).fit(model, loader)
+    assert model.batches == list(itertools.chain(*epochs))[: step_count + 10]
+
+
+def test_new_loader_starts_at_the_epoch_that_its_predecessor_selected(version, epochs, tmp_path):
+    first, model = create_loader(version), RecordingModel()
+    first.set_epoch(3)
+    create_trainer(tmp_path, max_epochs=1).fit(model, DataLoader(first.dataset, 4))
+    assert model.batches == epochs[3]
+
+
+@pytest.mark.parametrize("position", [8, 30])
+def test_hook_that_selects_finished_epochs_repeats_nothing(version, epochs, tmp_path, position):
+    loader, model = create_loader(version), RecordingModel()
+    loader.load_state_dict(create_state(version, 1, position))
+    model.on_train_epoch_start = lambda: loader.set_epoch(model.current_epoch)
+    create_trainer(tmp_path).fit(model, loader)
+    assert model.batches == epochs[1][-(-position // 4) :] + epochs[2]
+
+
+def test_checkpoint_of_another_loader_selects_the_trainers_epoch(version, epochs, tmp_path):
+    samples = torch.utils.data.DataLoader(TokenWindowDataset(version, 1).get_samples(), 4)
+    trainer = create_trainer(tmp_path, callbacks=save_each_step(tmp_path, paths := []))
+    trainer.fit(RecordingModel(), samples)
+    model = RecordingModel()
+    create_trainer(tmp_path).fit(model, create_loader(version), ckpt_path=paths[18])
+    assert model.batches == epochs[2][:5]
+
+
+def test_validation_has_the_order_of_the_trainers_epoch(version, epochs, tmp_path):
+    trainer = create_trainer(tmp_path, limit_val_batches=1, val_check_interval=4)
+    trainer.fit(model := RecordingModel(), create_loader(version), create_loader(version))
+    assert list(model.validation_tokens.values()) == [epochs[index // 2][0] for index in range(6)]
+
+
+def test_prediction_of_several_loaders_continues_from_their_states(version, epochs, tmp_path):
+    loaders, model, states = [create_loader(version) for _ in range(2)], RecordingModel(), []
+    model.predict_step = lambda batch, *_, dataloader_idx=0: batch.flatten().tolist()
+    model.on_predict_batch_end = lambda *_: states.append(loaders[1].state_dict())
+    create_trainer(tmp_path, limit_predict_batches=2).predict(model, loaders)
+    assert [state["position"] for state in states] == [0, 0, 4, 8]
+    for loader in loaders:
+        loader.load_state_dict(loader.state_dict())
+    assert create_trainer(tmp_path).predict(model, loaders) == [epochs[0][2:]] * 2
+
+
+def test_trainer_within_a_hook_leaves_the_outer_position(version, epochs, tmp_path):
+    loader, model = create_loader(version), RecordingModel()
+    inner_trainer = create_trainer(tmp_path, limit_val_batches=2)
+    model.on_train_batch_end = lambda *_: inner_trainer.validate(RecordingModel(), loader)
+    create_trainer(tmp_path, max_epochs=2).fit(model, loader)
+    assert model.batches == epochs[0] + epochs[1]
+
+
+def test_loader_and_its_deep_copy_advance_after_a_fit(version, epochs, tmp_path):
+    loaders, model = [create_loader(version)], RecordingModel()
+    model.on_train_end = lambda: loaders.append(copy.deepcopy(loaders[0]))
+    create_trainer(tmp_path, max_steps=2).fit(model, loaders[0])
+    for loader in loaders:
+        assert take_batches(loader, 1) + take_batches(loader) == epochs[0][2:]
