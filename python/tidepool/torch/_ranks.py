@@ -17,6 +17,7 @@ from tidepool.errors import ConflictError, NotFoundError
 from tidepool.torch._job_store import JobStore, get_job_store, record_arrival, wait_for_arrivals
 from tidepool.torch._order import Order
 from tidepool.torch._schedule import Cursor
+from tidepool.torch._shared_versions import share_version
 from tidepool.version import Version
 
 
@@ -38,7 +39,7 @@ def open_common_version(path: str, is_split: bool) -> Version:
     """Open `path`. If ranks split the samples, open the version that the first of them got."""
     client = connect()
     if not is_split or not (job := get_job_store()):
-        return client.open(path)
+        return share_version(path, client.open(path))
     prefix = job.get_next_prefix(f"open/{path}")
     store = job.create_store(job.join_attempt(), prefix)
     # A handle opens the first rank's version even after retention has deleted it.
@@ -48,6 +49,7 @@ def open_common_version(path: str, is_split: bool) -> Version:
         if not store.check(["version"]):
             raise
         version = client.open_handle(store.get("version").decode().split(" ", 1)[1])
+    version = share_version(path, version)
     job.allocate_prefix(f"open/{path}")  # A failed open, which a rank may repeat, does not count.
     value = f"{version.number} {version.handle}"
     while True:
@@ -62,7 +64,7 @@ def open_common_version(path: str, is_split: bool) -> Version:
                 raise
         else:
             if not job.wait_for_restart():
-                return common_version
+                return share_version(path, common_version)
         store = job.create_store(job.join_attempt(), prefix)
 
 
