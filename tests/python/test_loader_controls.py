@@ -1,4 +1,4 @@
-"""Controls: without Tidepool, the frameworks show the same behavior as the loader's known issues."""
+"""Controls: the frameworks show the known issues of the loader without Tidepool too."""
 
 import copy
 
