@@ -17,3 +17,5 @@ too, so is one whose publish time is after the call.
 **Test.** `test_queued_save_does_not_replace_another_jobs` and `test_save_whose_first_request_is_delayed_conflicts`.
 
 This fix read the time of the call from the host's clock, which was [a bug of its own](bug-wrong-clock-lets-delayed-save-replace-successor.md).
+
+[One rule](checkpoint-conflicts.md) has since replaced both fixes.

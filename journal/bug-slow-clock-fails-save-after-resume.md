@@ -6,3 +6,5 @@
 - **Fix:** A version that the process loaded before the call, or saved, is exempt, and so is every earlier one.
 - **Cost:** A process that has done neither depends on [the metadata nodes' clocks](bug-wrong-clock-lets-delayed-save-replace-successor.md).
 - **Test:** `test_slow_clock_does_not_fail_the_saves_after_a_load` in `test_checkpoints.py`.
+
+Saves [no longer read publish times](checkpoint-conflicts.md), so this test is deleted.

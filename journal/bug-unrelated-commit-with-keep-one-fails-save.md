@@ -1,4 +1,4 @@
-# With `--keep 1`, a commit of another key failed a first save (partly open)
+# With `--keep 1`, a commit of another key failed a first save
 
 - **Found by:** The model-run tester `tconflicts`.
 - **Symptom:** `publish --base latest` added a text file while a process that had loaded nothing made its first save, which raised
@@ -15,3 +15,5 @@
   once, so a save fails after up to twice `metadata_timeout`.
 - **Test:** `test_commit_of_another_key_does_not_fail_a_pending_save`, `test_commit_of_another_key_does_not_fail_a_first_save` and
   `test_async_save_returns_while_its_first_request_is_pending` in `test_checkpoints.py`. The second is expected to fail for `first_request`.
+
+**Closed** by [the baseline listing](checkpoint-conflicts.md): a version in a timely answer is known, whenever it was committed.

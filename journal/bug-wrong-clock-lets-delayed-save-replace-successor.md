@@ -1,4 +1,4 @@
-# With a wrong clock, a delayed save replaced its successor's checkpoint (partly open)
+# With a wrong clock, a delayed save replaced its successor's checkpoint
 
 - **Found by:** A model-run review of [the fix for queued saves](bug-queued-async-save-replaces-successor.md).
 - **Symptom:** A job whose clock was 60 s ahead called `async_save` for step 1 behind a proxy that held its requests. Its successor
@@ -16,3 +16,5 @@
 - **Test:** `test_save_whose_first_request_is_delayed_conflicts`, `test_wrong_clock_does_not_fail_a_first_save`,
   `test_slow_reply_does_not_fail_a_first_save` and `test_late_save_conflicts_although_the_service_clock_jumps` in
   `test_checkpoints.py`. The last is expected to fail for a first save.
+
+**Closed** by [a rule without wall clocks](checkpoint-conflicts.md), which replaces this fix and its tests.

@@ -59,6 +59,14 @@ struct VersionHistory {
   Timestamp listed_at;          // On a metadata node's clock, like VersionInfo::published_at.
 };
 
+struct OpenDraftInfo {
+  std::string handle;  // As from Draft::GetHandle.
+  std::string name;
+  bool is_checkpoint = false;
+  bool has_base = false;
+  Timestamp created_at;
+};
+
 struct PinInfo {
   std::string dataset;
   uint64_t version = 0;

@@ -97,6 +97,10 @@ class Client {
   // Joins the attempt of Draft::GetHandle(). Fails with kConflict if it was fenced. A recently
   // committed attempt can be joined to repeat its commit.
   [[nodiscard]] Result<Draft> JoinDraft(std::string_view handle, std::string_view writer) const;
+  // Returns the drafts that are neither committed nor aborted, oldest first.
+  [[nodiscard]] Result<std::vector<OpenDraftInfo>> ListDrafts(std::string_view dataset) const;
+  // Like Draft::Abort. It does not join the draft, so it needs no space in the source.
+  [[nodiscard]] Status AbortDraft(std::string_view handle) const;
 
   [[nodiscard]] Result<std::vector<DatasetInfo>> ListDatasets() const;
   // Returns the visible versions, oldest first.

@@ -36,8 +36,11 @@ void BindCatalogMethods(nb::class_<Client>& binding) {
   binding.def("list_versions", [](const Client& client, std::string_view dataset) {
     return ConvertRecords(CallBlocking([&] { return client.ListVersions(dataset); }));
   });
-  binding.def("get_version_history", [](const Client& client, std::string_view dataset) {
-    return ConvertRecord(CallBlocking([&] { return client.GetVersionHistory(dataset); }));
+  binding.def("list_drafts", [](const Client& client, std::string_view dataset) {
+    return ConvertRecords(CallBlocking([&] { return client.ListDrafts(dataset); }));
+  });
+  binding.def("abort_draft", [](const Client& client, std::string_view handle) {
+    CallBlocking([&] { return client.AbortDraft(handle); });
   });
   binding.def("create_pin", [](const Client& client, std::string_view dataset, uint64_t version,
                                const std::string& draft, std::string_view name) {

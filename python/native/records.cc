@@ -43,9 +43,10 @@ nb::object ConvertRecord(const VersionInfo& version) {
       "is_partial"_a = version.is_partial);
 }
 
-nb::object ConvertRecord(const VersionHistory& history) {
-  return nb::make_tuple(ConvertRecords(history.visible_versions),
-                        ConvertTimestamp(history.listed_at));
+nb::object ConvertRecord(const OpenDraftInfo& draft) {
+  return GetRecordClass("OpenDraftInfo")(
+      "handle"_a = draft.handle, "name"_a = draft.name, "is_checkpoint"_a = draft.is_checkpoint,
+      "has_base"_a = draft.has_base, "created_at"_a = ConvertTimestamp(draft.created_at));
 }
 
 nb::object ConvertRecord(const VersionUsage& usage) {

@@ -12,7 +12,7 @@ namespace tidepool {
 nb::object ConvertRecord(const DatasetPath& path);
 nb::object ConvertRecord(const DatasetInfo& dataset);
 nb::object ConvertRecord(const VersionInfo& version);
-nb::object ConvertRecord(const VersionHistory& history);
+nb::object ConvertRecord(const OpenDraftInfo& draft);
 nb::object ConvertRecord(const VersionUsage& usage);
 nb::object ConvertRecord(const ObjectChange& change);
 nb::object ConvertRecord(const PinInfo& pin);

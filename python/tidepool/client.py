@@ -2,7 +2,6 @@
 
 import functools
 import os
-from datetime import datetime
 from pathlib import Path
 from typing import Any
 from weakref import WeakValueDictionary, finalize
@@ -133,9 +132,13 @@ class Client:
         """Return the visible versions, oldest first."""
         return self._native.list_versions(dataset)
 
-    def _get_version_history(self, dataset: str) -> tuple[list[records.VersionInfo], datetime]:
-        """Return the visible versions, and the time of the listing on a metadata node's clock."""
-        return self._native.get_version_history(dataset)
+    def list_drafts(self, dataset: str) -> list[records.OpenDraftInfo]:
+        """Return the drafts that are neither committed nor aborted, oldest first."""
+        return self._native.list_drafts(dataset)
+
+    def abort_draft(self, handle: str) -> None:
+        """Abort the attempt of `handle` for every writer, so that collection frees its bytes."""
+        self._native.abort_draft(handle)
 
     def create_pin(self, path: str, name: str) -> records.PinInfo:
         """Create the named pin on `DATASET[@VERSION]`, or return it if it exists."""

@@ -72,6 +72,15 @@ class VersionUsage:
 
 
 @dataclass(frozen=True)
+class OpenDraftInfo:
+    handle: str  # As `Draft.handle`.
+    name: str
+    is_checkpoint: bool
+    has_base: bool
+    created_at: datetime
+
+
+@dataclass(frozen=True)
 class PinInfo:
     dataset: str
     version: int

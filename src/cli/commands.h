@@ -12,6 +12,7 @@ inline constexpr const char* kClusterGroup = "CLUSTER";
 inline constexpr const char* kServerGroup = "SERVERS";
 
 void AddDoctorCommand(CLI::App& app);
+void AddDraftCommands(CLI::App& app);
 void AddGatewayCommand(CLI::App& app);
 void AddHistoryCommands(CLI::App& app);  // diff, du, rollback
 void AddImportCommand(CLI::App& app);

@@ -24,6 +24,7 @@ int main(int argc, char** argv) {
   tidepool::AddPlanCommand(app);
   tidepool::AddMountCommand(app);
   tidepool::AddPinCommands(app);
+  tidepool::AddDraftCommands(app);
   tidepool::AddHistoryCommands(app);
   tidepool::AddLifecycleCommands(app);
   tidepool::AddLocalClusterCommands(app);

@@ -18,6 +18,13 @@ Result<T> CallMeta(Client::Impl& client, Task<Result<T>> (MetaClient::*method)(P
   });
 }
 
+// The key of the result is the attempt id.
+Result<DatasetPath> ParseDraftHandle(std::string_view handle) {
+  Result<DatasetPath> path = ParseDatasetPath(handle);
+  if (path && path->version == kLatestVersion && !path->key.empty()) return path;
+  return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a draft handle", handle);
+}
+
 }  // namespace
 
 Client::Client(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
@@ -57,12 +64,20 @@ Result<Draft> Client::Publish(std::string_view dataset, const PublishOptions& op
 }
 
 Result<Draft> Client::JoinDraft(std::string_view handle, std::string_view writer) const {
-  const Result<DatasetPath> path = ParseDatasetPath(handle);
-  if (!path || path->version != kLatestVersion || path->key.empty()) {
-    return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a draft handle", handle);
-  }
+  const Result<DatasetPath> path = ParseDraftHandle(handle);
+  if (!path) return std::unexpected(path.error());
   return OpenDraft(impl_, [&](ClientCore& core) {
     return core.JoinDraft(path->dataset, path->key, std::string(writer));
+  });
+}
+
+Result<std::vector<OpenDraftInfo>> Client::ListDrafts(std::string_view dataset) const {
+  return CallMeta(*impl_, &MetaClient::ListDrafts, dataset);
+}
+
+Status Client::AbortDraft(std::string_view handle) const {
+  return ParseDraftHandle(handle).and_then([&](const DatasetPath& path) {
+    return CallMeta(*impl_, &MetaClient::AbortDraft, path.dataset, path.key);
   });
 }
 

@@ -564,6 +564,21 @@ Task<Status> MetaClient::AbortDraft(std::string dataset, std::string attempt) {
       kAbortDraft, {.dataset = std::move(dataset), .attempt = std::move(attempt)}));
 }
 
+Task<Result<std::vector<OpenDraftInfo>>> MetaClient::ListDrafts(std::string dataset) {
+  const auto list =
+      co_await service_->Call(kListVersions, {.dataset = dataset, .lists_open_drafts = true});
+  if (!list) co_return std::unexpected(list.error());
+  std::vector<OpenDraftInfo> drafts;
+  for (const wire::OpenDraftT& draft : list->open_drafts) {
+    drafts.push_back({.handle = dataset + "/" + draft.attempt,
+                      .name = draft.name,
+                      .is_checkpoint = draft.is_checkpoint,
+                      .has_base = draft.has_base,
+                      .created_at = DecodeTimestamp(draft.created_at_ms)});
+  }
+  co_return drafts;
+}
+
 Task<Result<std::vector<DatasetInfo>>> MetaClient::ListDatasets() {
   const auto list = co_await service_->Call(kListDatasets, {});
   if (!list) co_return std::unexpected(list.error());

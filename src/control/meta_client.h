@@ -114,6 +114,7 @@ class MetaClient {
   Task<Result<VersionInfo>> Commit(std::string dataset, std::string attempt,
                                    std::vector<std::string> writers, CommitOptions options = {});
   Task<Status> AbortDraft(std::string dataset, std::string attempt);
+  Task<Result<std::vector<OpenDraftInfo>>> ListDrafts(std::string dataset);
 
   Task<Result<std::vector<DatasetInfo>>> ListDatasets();
   // Returns the visible versions, oldest first.

@@ -22,6 +22,19 @@ bool HasUnstartedDeletions(const DatasetState& state) {
   return state.IsApplyingRetention() && state.FindLastRecord<VersionRecord>(is_expired) != nullptr;
 }
 
+wire::VersionListT ListOpenDrafts(const DatasetState& state) {
+  wire::VersionListT list;
+  for (const DraftRecord& draft : state.GetRecords<DraftRecord>()) {
+    if (draft.state != DraftState::kOpen) continue;
+    list.open_drafts.push_back({.attempt = draft.attempt,
+                                .name = draft.name,
+                                .is_checkpoint = draft.is_checkpoint,
+                                .has_base = draft.base_version != 0 || draft.is_base_latest,
+                                .created_at_ms = draft.created_at_ms});
+  }
+  return list;
+}
+
 }  // namespace
 
 std::string GetContentId(const VersionRecord& version) {
@@ -62,6 +75,8 @@ Task<Result<wire::DatasetListT>> VersionService::ListDatasets() {
 Task<Result<wire::VersionListT>> VersionService::ListVersions(wire::DatasetRequestT request) {
   const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(request.dataset);
   if (!state) co_return std::unexpected(state.error());
+  // A dataset has drafts before it exists.
+  if (request.lists_open_drafts) co_return ListOpenDrafts(**state);
   if (const Status exists = (*state)->CheckExists(); !exists)
     co_return std::unexpected(exists.error());
   if (!request.draft.empty()) {

@@ -1,3 +1,7 @@
+import signal
+import subprocess
+import sys
+
 import pytest
 import torch
 import torch.distributed.checkpoint as dcp
@@ -6,6 +10,16 @@ import tidepool
 from tidepool.torch import CheckpointWriter
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+
+
+KILLED_JOB = """
+import os, signal, sys, torch, torch.distributed.checkpoint as dcp
+from tidepool.torch import CheckpointWriter
+
+CheckpointWriter.finish = lambda *_, **__: os.kill(os.getpid(), signal.SIGKILL)
+writer = CheckpointWriter("model", draft="killed", config=sys.argv[1])
+dcp.save({"weight": torch.ones(1 << 20)}, storage_writer=writer)
+"""
 
 
 def start_save(cluster, step, **options):
@@ -28,6 +42,39 @@ def test_collection_frees_the_blobs_of_a_failed_save(start_cluster, monkeypatch,
     cluster.run("gc")
     assert not cluster.list_blobs("model")
     start_save(cluster, 2).result()
+
+
+@pytest.mark.parametrize("actor", ["operator", "successor"])
+def test_draft_of_a_killed_save_can_be_aborted(start_cluster, actor):
+    cluster = start_cluster(host_count=1)
+    client = tidepool.connect(cluster.client_config)
+    job = subprocess.run([sys.executable, "-c", KILLED_JOB, cluster.client_config])
+    assert job.returncode == -signal.SIGKILL
+    killed_blobs = set(cluster.list_blobs("model"))
+    assert killed_blobs
+    [killed_draft] = cluster.run_json("draft", "list", "model")
+    assert killed_draft["name"] == "killed"
+    client.publish("model", draft="no-checkpoint")
+    if actor == "operator":
+        cluster.run("draft", "abort", "model", exit_code=2)
+        cluster.run("draft", "abort", killed_draft["handle"])
+    else:
+        start_save(cluster, 1).result()
+    assert [draft.name for draft in client.list_drafts("model")] == ["no-checkpoint"]
+    cluster.run("gc")
+    assert killed_blobs.isdisjoint(cluster.list_blobs("model"))
+
+
+def test_outdated_job_does_not_abort_its_successors_draft(start_cluster):
+    cluster = start_cluster(host_count=1)
+    client = tidepool.connect(cluster.client_config)
+    start_save(cluster, 1).result()
+    with client.publish("model", is_checkpoint=True) as draft:
+        draft.write(".metadata", b"step 100")
+    with client.publish("model", is_checkpoint=True) as draft:
+        draft.write(".metadata", b"step 101")
+        assert "neither saved nor loaded" in str(start_save(cluster, 2).exception())
+    assert draft.published.number == 3
 
 
 def test_save_waits_for_its_own_unconfirmed_commit(start_cluster, monkeypatch):

@@ -9,6 +9,7 @@ from tidepool.client import Client
 from tidepool.draft import Draft
 from tidepool.errors import RetryableError, TidepoolError
 from tidepool.records import VersionInfo
+from tidepool.torch._checkpoint_conflicts import ConflictCheck
 
 # By configuration and dataset, the draft and writers of a commit whose outcome is unknown.
 _unconfirmed_commits: dict[tuple[Path, str], tuple[Draft, list[str]]] = {}
@@ -23,6 +24,21 @@ def abort_on_failure(draft: Draft) -> Iterator[Draft]:
     except BaseException:
         draft._abort_after_failure()
         raise
+
+
+def abort_earlier_drafts(client: Client, dataset: str, conflict_check: ConflictCheck) -> None:
+    """Abort the dataset's open checkpoint drafts, such as those of killed ranks.
+
+    Of two overlapping saves only one could commit anyway.
+    """
+    drafts = [
+        item for item in client.list_drafts(dataset) if item.is_checkpoint and not item.has_base
+    ]
+    if drafts:
+        conflict_check.require_known_checkpoint()  # An outdated job must not abort its successor's.
+    for draft in drafts:
+        with contextlib.suppress(TidepoolError):  # It is committed, or has another owner.
+            client.abort_draft(draft.handle)
 
 
 def commit_draft(client: Client, draft: Draft, writers: list[str]) -> VersionInfo:

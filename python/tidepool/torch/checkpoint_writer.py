@@ -37,6 +37,7 @@ from tidepool.torch._checkpoint_calls import (
 )
 from tidepool.torch._checkpoint_conflicts import METADATA_KEY, ConflictCheck
 from tidepool.torch._checkpoint_drafts import (
+    abort_earlier_drafts,
     abort_on_failure,
     commit_draft,
     resolve_unconfirmed_commit,
@@ -203,6 +204,7 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
         call = self._calls[threading.get_ident()]
         dataset, draft_name, _ = call.identity
         resolve_unconfirmed_commit(self._client, dataset)
+        abort_earlier_drafts(self._client, dataset, call.conflict_check)
         draft = self._client.publish(dataset, draft=draft_name, is_checkpoint=True)
         with abort_on_failure(draft):
             call.conflict_check.require_known_checkpoint()
