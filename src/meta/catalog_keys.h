@@ -42,10 +42,6 @@ inline std::string GetAwaitedSessionKey(std::string_view session_id = {}) {
   return std::format("tidepool/awaited-sessions/{}", session_id);
 }
 
-inline std::string GetUsedNumberKey(std::string_view dataset = {}) {
-  return std::format("tidepool/used-numbers/{}", dataset);
-}
-
 inline std::string GetDatasetHeadKey(std::string_view dataset = {}) {
   return std::format("tidepool/heads/{}", dataset);
 }

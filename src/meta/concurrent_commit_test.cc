@@ -99,7 +99,7 @@ TEST_F(RebaseTest, RetentionAlsoKeepsTheNewestCompleteVersions) {
   EXPECT_THAT(ListVersionNumbers(), ElementsAre(2, 3, 5, 6));
   Require(client.Recover());
   Publish("g");
-  EXPECT_THAT(ListVersionNumbers(), ElementsAre(3, 6, 7));
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(3, 6, GetFirstVersion()));
 }
 
 TEST_F(RebaseTest, VersionDerivedFromAPartialOneIsPartial) {

@@ -165,7 +165,7 @@ TEST_F(ControlEndpointTest, MigratesSpreadRecordsBeforeServing) {
   etcd.Restart({});
   Require(second.Recover());
   ExpectWholeCatalog();
-  EXPECT_EQ(Publish("e"), 5);
+  EXPECT_EQ(Publish("e"), GetFirstVersion());
 }
 
 TEST_F(ControlEndpointTest, RecoversFromSpreadRecords) {
@@ -342,7 +342,7 @@ TEST_F(ControlEndpointTest, RecoveryReplacesTheCorruptRosterOfAnyEndpoint) {
   Require(source->Put(path, {Buffer::FromString("damaged")}, {}));
   StartMetas();
   Require(second.Recover());
-  EXPECT_EQ(Publish("e"), 5);
+  EXPECT_EQ(Publish("e"), GetFirstVersion());
 }
 
 class LostEndpointTest : public ControlEndpointTest, public testing::WithParamInterface<int> {};
@@ -364,7 +364,7 @@ TEST_P(LostEndpointTest, BackupOfALostEndpointCanBeRestoredAfterTheRecovery) {
     std::ignore = Run(store.Put(key, {content}, {.if_absent = true}));
   EXPECT_THAT(Run(second.CollectGarbage(false)), IsOk());
   ExpectWholeCatalog();
-  EXPECT_EQ(Publish("e"), 5);
+  EXPECT_EQ(Publish("e"), GetFirstVersion());
 }
 
 TEST_F(ControlEndpointTest, RecoveryRefusesTheSlowSourceOfARunningCluster) {
@@ -397,7 +397,7 @@ TEST_F(ControlEndpointTest, ClusterDoesNotCollectOnAnEndpointThatWasTakenOver) {
 
   other_service.reset();
   Require(second.Recover(/*accepts_loss=*/true));
-  EXPECT_EQ(Publish("e"), 5);
+  EXPECT_EQ(Publish("e"), GetFirstVersion());
 }
 
 TEST_F(ControlEndpointTest, MigrationExcludesNodesThatReadOnlyTheFirstClusterFormat) {

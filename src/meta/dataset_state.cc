@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "meta/number_range.h"
 #include "meta/retention.h"
 #include "tidepool/dataset_path.h"
 
@@ -78,7 +79,9 @@ Result<const VersionRecord*> DatasetState::ResolveVersion(uint64_t number,
   if (number > head.last_version || (version != nullptr && version->IsPending())) {
     return MakeError(ErrorCode::kNotFound, "dataset '{}' has no version {}", name, number);
   }
-  return MakeError(ErrorCode::kNotFound, "version {} of dataset '{}' was deleted", number, name);
+  const bool may_be_skipped = version == nullptr && head.last_version >= kMinNumberGap;
+  return MakeError(ErrorCode::kNotFound, "version {} of dataset '{}' was deleted{}", number, name,
+                   may_be_skipped ? ", or a recovery has skipped its number" : "");
 }
 
 const NamedPinRecord* DatasetState::FindNamedPin(std::string_view pin_name) const {

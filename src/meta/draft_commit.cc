@@ -12,6 +12,7 @@
 #include "meta/attempt_records.h"
 #include "meta/blob_audit.h"
 #include "meta/draft_service.h"
+#include "meta/number_range.h"
 #include "meta/retention.h"
 #include "meta/version_service.h"
 
@@ -235,8 +236,10 @@ void AppendVersion(DatasetTransaction& transaction, const std::string& owner,
                    VersionRecord version) {
   DatasetHead& head = transaction.MutateHead();
   head.reservation = {};
-  const bool is_first =
-      std::exchange(head.has_only_reserved_numbers, false) || head.last_version == 0;
+  // The placeholder of a lost version, which earlier releases stored, has no attempt.
+  const bool is_first = head.last_published_at_ms == 0 &&
+                        std::ranges::all_of(transaction.state().GetRecords<VersionRecord>(),
+                                            &std::string::empty, &VersionRecord::attempt);
   if (is_first && head.creator.empty()) head.creator = owner;
   // A stored head may lack the time. Conditional requests need it to increase whatever the clock
   // does.
@@ -244,7 +247,7 @@ void AppendVersion(DatasetTransaction& transaction, const std::string& owner,
     head.last_published_at_ms = std::max(head.last_published_at_ms, previous->published_at_ms);
   head.last_published_at_ms = std::max(head.last_published_at_ms + 1, transaction.now_ms());
   version.published_at_ms = head.last_published_at_ms;
-  version.number = ++head.last_version;
+  head.last_version = version.number;
   version.creator = head.creator;
   transaction.PutRecord(version);
 }
@@ -489,9 +492,12 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
                        "draft {:?} was incomplete when this commit began; repeat it",
                        (*draft)->name);
     }
+    const Result<uint64_t> number = GetNextNumber(context_.epoch(), current.head.last_version);
+    if (!number) return std::unexpected(number.error());
     transaction.SetRecordState(**open_draft, DraftState::kCommitted);
     AppendVersion(transaction, (*draft)->owner,
-                  {.attempt = request.attempt,
+                  {.number = *number,
+                   .attempt = request.attempt,
                    .draft = (*draft)->name,
                    .writers_digest = ComputeWritersDigest(request.writers),
                    .manifest_root_base64 = EncodeBase64(manifest->root),

@@ -50,7 +50,7 @@ EpochServices::EpochServices(Runtime& runtime, const MetaConfig& config, Catalog
               .initial_epoch = std::move(epoch),
               .boot_clock = std::move(boot_clock)} {}
 
-Task<Status> EpochServices::Start(UsedNumbers used_numbers) {
+Task<Status> EpochServices::Start() {
   Status status = co_await context.catalog.VerifyEpochIsCurrent();
   if (status) status = co_await context.catalog.VerifyEpoch();
   if (status) status = co_await context.stamps.Start();
@@ -58,7 +58,6 @@ Task<Status> EpochServices::Start(UsedNumbers used_numbers) {
   // Later rounds start in the background, so that a node can start while the source is full.
   if (status && context.roster.current().header.round_epoch_id != context.epoch().id)
     status = DiscardValue(co_await rounds.CheckRound());
-  if (status) status = co_await ReserveVersionNumbers(context, std::move(used_numbers));
   if (!status) co_return status;
   std::ignore =
       co_await WithTimeout(context.runtime.clock(), kStartupBackfillTimeout, BackfillSource());
@@ -207,12 +206,6 @@ Task<> EpochServices::RunPeriodically(std::string_view name, Duration interval,
       LogWarning("background task failed", {{"task", name}, {"error", status.error().message}});
     was_failing = !status;
   }
-}
-
-Task<Result<wire::VersionT>> EpochServices::CommitDraft(wire::CommitRequestT request,
-                                                        const PeerIdentity& peer) {
-  co_await WaitForReports();
-  co_return co_await drafts.CommitDraft(std::move(request), peer);
 }
 
 Task<Result<wire::CollectReplyT>> EpochServices::CollectGarbage(wire::CollectRequestT request) {

@@ -9,7 +9,6 @@
 #include "meta/named_pin_service.h"
 #include "meta/process_pin_service.h"
 #include "meta/session_freezer.h"
-#include "meta/used_numbers.h"
 #include "meta/version_service.h"
 
 namespace tidepool {
@@ -24,14 +23,12 @@ class EpochServices {
   EpochServices(Runtime& runtime, const MetaConfig& config, CatalogClient& etcd,
                 SourceStore& source, EpochRecord epoch, BootClock boot_clock = {});
 
-  // Loads the roster and the members, reserves `used_numbers`, and starts the background work.
-  Task<Status> Start(UsedNumbers used_numbers);
+  // Loads the roster and the members, and starts the background work.
+  Task<Status> Start();
 
   Task<Result<wire::HeartbeatReplyT>> HandleHeartbeat(wire::HeartbeatT heartbeat);
-  // After a recovery, it first waits for the running nodes' reports, whose pins name the version
-  // numbers that an older source has lost.
-  Task<Result<wire::VersionT>> CommitDraft(wire::CommitRequestT request, const PeerIdentity& peer);
-  // Waits like CommitDraft, because an older roster omits nodes that hold pins.
+  // After a recovery, it first waits for the running nodes' reports, because an older roster omits
+  // nodes that hold pins.
   Task<Result<wire::CollectReplyT>> CollectGarbage(wire::CollectRequestT request);
   Task<Result<wire::ClusterDescriptionT>> DescribeCluster(wire::DescribeRequestT request);
 

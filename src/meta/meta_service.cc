@@ -185,12 +185,13 @@ void MetaService::RegisterMethods() {
                       Durability::kSource);
   RegisterEpochMethod(kJoinDraft, &Services::drafts, &DraftService::JoinDraft);
   RegisterEpochMethod(kFinishWriter, &Services::drafts, &DraftService::FinishWriter);
-  RegisterEpochMethod(kCommitDraft, std::identity(), &Services::CommitDraft, Durability::kSource);
+  RegisterEpochMethod(kCommitDraft, &Services::drafts, &DraftService::CommitDraft,
+                      Durability::kSource);
   RegisterEpochMethod(
-      kCommitDraftWithOptions, std::identity(),
-      [](Services& services, wire::CommitRequestT request, const PeerIdentity& peer) {
+      kCommitDraftWithOptions, &Services::drafts,
+      [](DraftService& drafts, wire::CommitRequestT request, const PeerIdentity& peer) {
         request.is_partial = request.is_partial.value_or(false);
-        return services.CommitDraft(std::move(request), peer);
+        return drafts.CommitDraft(std::move(request), peer);
       },
       Durability::kSource);
   RegisterEpochMethod(kAbortDraft, &Services::drafts, &DraftService::AbortDraft,
@@ -325,15 +326,13 @@ Task<Result<wire::RecoverReplyT>> MetaService::Recover(wire::RecoverRequestT req
   if (!previous) co_return std::unexpected(previous.error());
   const EpochRecord old_epoch = previous->value_or(EpochRecord{});
   const Result<wire::RecoverReplyT> report =
-      co_await RecoverCatalog(runtime_, config_, *catalog_, *source_,
-                              used_numbers_by_cluster_[old_epoch.cluster_id], request);
+      co_await RecoverCatalog(runtime_, config_, *catalog_, *source_, request);
   if (!report || report->epoch_number) co_return report;
   const TimePoint deadline = clock.Now() + config_.source.retry_timeout;
   while (!services_ || services_->context.epoch().number <= old_epoch.number) {
     if (clock.Now() >= deadline) co_return report;
     co_await clock.Sleep(kEpochRetryDelay / 4);
   }
-  // The reports name the versions that an older source has lost, before a publish reuses a number.
   const std::shared_ptr<EpochServices> services = services_;
   if (co_await services->rounds.CheckNewGeneration())
     std::ignore = co_await services->rounds.WaitForReports();
@@ -384,8 +383,7 @@ Task<std::unexpected<Error>> MetaService::RunEpoch() {
   if (!epoch) co_return std::unexpected(epoch.error());
   const auto services =
       std::make_shared<EpochServices>(runtime_, config_, *catalog_, *source_, *epoch, boot_clock_);
-  UsedNumbers& used_numbers = used_numbers_by_cluster_[epoch->cluster_id];
-  if (const Status status = co_await services->Start(used_numbers); !status)
+  if (const Status status = co_await services->Start(); !status)
     co_return std::unexpected(status.error());
   if (const Status status = co_await known_addresses_.LoadAddresses(services->context.catalog);
       !status)
@@ -399,7 +397,6 @@ Task<std::unexpected<Error>> MetaService::RunEpoch() {
   address_task.Spawn(known_addresses_.RetrySaves(runtime_.clock(), services->context.catalog));
   co_await services->context.catalog.ended().Wait();
   services_.reset();
-  CollectUsedNumbers(services->context.cache, used_numbers);
   co_return MakeError(ErrorCode::kUnavailable, "the catalog was emptied, restored or recovered");
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 
 #include "base/metrics.h"
@@ -11,8 +10,8 @@
 #include "meta/meta_config.h"
 #include "meta/metadata_addresses.h"
 #include "meta/record_migration.h"
+#include "meta/records.h"
 #include "meta/source_lease.h"
-#include "meta/used_numbers.h"
 #include "rpc/rpc_server.h"
 #include "source/source_store.h"
 
@@ -86,8 +85,6 @@ class MetaService {
   std::shared_ptr<EpochServices> services_;
   // Why `services_` is null. kConflict means that the catalog needs a recovery.
   Error startup_error_{ErrorCode::kUnavailable, "the metadata node is starting"};
-  // Of earlier epochs.
-  std::map<std::string, UsedNumbers> used_numbers_by_cluster_;
   Address address_;
   MetadataAddresses known_addresses_;
   Counter request_count_;

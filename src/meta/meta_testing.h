@@ -16,6 +16,7 @@
 #include "format/manifest_testing.h"
 #include "format/manifest_walk.h"
 #include "meta/breakpoint_testing.h"
+#include "meta/dataset_state.h"
 #include "meta/meta_service.h"
 #include "meta/source_records.h"
 #include "source/manifest_io.h"
@@ -228,6 +229,13 @@ class TestCluster {
   std::vector<uint64_t> ListVersionNumbers() {
     return Require(second.ListVersions(kDataset)) | std::views::transform(&VersionInfo::number) |
            std::ranges::to<std::vector>();
+  }
+
+  // Returns the number of the first commit after the last recovery.
+  [[nodiscard]] uint64_t GetFirstVersion() const {
+    return DecodeRecord<ClusterRecord>(etcd.data.entries.at(kClusterKey).value)
+        .value()
+        .epoch.first_version;
   }
 
   std::vector<PinInfo> ListPins() { return Require(second.ListPins({})); }

@@ -7,7 +7,6 @@
 #include "base/checksum.h"
 #include "control/protocol.h"
 #include "meta/named_pin_service.h"
-#include "meta/used_numbers.h"
 #include "meta/version_service.h"
 #include "tidepool/dataset_path.h"
 
@@ -303,12 +302,11 @@ Task<Status> ProcessPinService::RestoreGroups(std::string session_id,
   session.boot_id = std::move(boot_id);
   co_return co_await sessions_.RunWhileActive(std::move(session), [&] {
     return ForEachConcurrently(groups.size(), kMaxPinsPerRequest,
-                               [&](size_t index) { return RestoreGroup(groups[index], peer); });
+                               [&](size_t index) { return RestoreGroup(groups[index]); });
   });
 }
 
-Task<Status> ProcessPinService::RestoreGroup(const wire::PinGroupT& group,
-                                             const PeerIdentity& peer) {
+Task<Status> ProcessPinService::RestoreGroup(const wire::PinGroupT& group) {
   const std::string key = GetPinGroupKey(group.dataset, group.id);
   const std::string release_key = GetReleasedGroupKey(group.id);
   // A round usually finds every group, and a second key would halve its batches.
@@ -326,13 +324,7 @@ Task<Status> ProcessPinService::RestoreGroup(const wire::PinGroupT& group,
   };
   std::vector keys = {key, release_key};
   if (group.is_direct) keys.push_back(GetFenceOfGroup(group.id));
-  const Status status = co_await context_.datasets.UpdateKeys(group.dataset, keys, restore_pins);
-  // Other clients may only read, so their word does not change a dataset.
-  if (!status || !peer.roles.Contains(Role::kNode) ||
-      group.version <= context_.cache.GetState(group.dataset)->head.last_version) {
-    co_return status;
-  }
-  co_return co_await ReserveVersionNumber(context_, group.dataset, group.version);
+  co_return co_await context_.datasets.UpdateKeys(group.dataset, keys, restore_pins);
 }
 
 }  // namespace tidepool

@@ -35,7 +35,7 @@ class ProcessPinService {
                              std::string boot_id, const PeerIdentity& peer);
 
  private:
-  Task<Status> RestoreGroup(const wire::PinGroupT& group, const PeerIdentity& peer);
+  Task<Status> RestoreGroup(const wire::PinGroupT& group);
   // Returns whether the parent pin of `request` may exist although the catalog lacks it.
   Task<Result<bool>> MayHaveLostParent(const wire::PinGroupT& request);
   Task<Result<wire::VersionT>> PinVersion(const wire::PinGroupT& group, bool has_lost_parent);

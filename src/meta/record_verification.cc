@@ -52,7 +52,7 @@ RecordPath GetFinalPath(const DatasetState& state, const VersionRecord& version)
   return GetRecordPath(state.name, VersionRecord{.number = version.number, .state = stage});
 }
 
-// A reserved number has no attempt, and may have no record yet.
+// The placeholder of an earlier release has no attempt, and may have no record yet.
 bool HasFinalRecord(const VersionRecord& version) {
   return version.state != VersionState::kCommitting && !version.attempt.empty();
 }

@@ -1,6 +1,7 @@
 // A recovery must copy every acknowledged record, or refuse a source that lacks one.
 #include "meta/catalog_keys.h"
 #include "meta/meta_testing.h"
+#include "meta/number_range.h"
 #include "meta/record_index.h"
 
 namespace tidepool {
@@ -55,7 +56,7 @@ TEST_F(MissingRecordTest, IndexShowsACommitAndKeepsItsNumber) {
   StartMeta(1);
   ExpectRecoveryToBeRefused("/versions/");
   Require(second.Recover(/*accepts_loss=*/true));
-  EXPECT_EQ(Publish("c"), 3);
+  EXPECT_GT(Publish("c"), 2 + kMinNumberGap);
 }
 
 TEST_F(MissingRecordTest, CurrentCatalogShowsANamedPin) {

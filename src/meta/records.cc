@@ -45,8 +45,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitReservation, attempt, duration_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetHead, last_version, attempt_count,
                                                 release_count, erase_count, history_hash, retention,
                                                 creator, reservation, last_published_at_ms,
-                                                has_only_reserved_numbers, unstamped_count,
-                                                unswept_version, is_audited)
+                                                unstamped_count, unswept_version, is_audited)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EpochRecord, cluster_id, number, id,
                                                 unlogged_revision_count, attempt_suffix,
                                                 first_version, has_accepted_loss)

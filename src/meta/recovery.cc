@@ -13,6 +13,7 @@
 #include "http/syntax.h"
 #include "meta/draft_service.h"
 #include "meta/membership.h"
+#include "meta/number_range.h"
 #include "meta/record_index.h"
 #include "meta/record_verification.h"
 #include "meta/session_freezer.h"
@@ -98,6 +99,20 @@ class CatalogBuilder {
     return entry != records_.end() && entry->second.stage >= path.stage;
   }
 
+  void StartNumberRange(uint64_t highest_number, const std::vector<RecordPath>& indexed_paths,
+                        Random& random) {
+    for (const RecordPath& path : indexed_paths) {
+      if (path.kind != NamedPinRecord::kKind)
+        highest_number = std::max(highest_number, ParseDecimal(path.id).value_or(0));
+    }
+    for (const auto& [dataset, kind, id] : records_ | std::views::keys) {
+      if (kind != NamedPinRecord::kKind)
+        highest_number = std::max(highest_number, ParseDecimal(id).value_or(0));
+    }
+    new_epoch_.first_version =
+        DrawFirstVersion(std::max(highest_number, old_epoch_.first_version), random);
+  }
+
   void BuildEntries() {
     for (const auto& [key, copied] : records_)
       std::visit([&](const auto& record) { AddRecord(key.front(), record); }, copied.record);
@@ -111,6 +126,7 @@ class CatalogBuilder {
   }
 
   [[nodiscard]] const EpochRecord& old_epoch() const { return old_epoch_; }
+  [[nodiscard]] const EpochRecord& new_epoch() const { return new_epoch_; }
   [[nodiscard]] const std::vector<CatalogEntry>& entries() const { return entries_; }
   [[nodiscard]] const wire::RecoverReplyT& report() const { return report_; }
 
@@ -183,8 +199,6 @@ class CatalogBuilder {
 
   void AddRecord(const std::string& dataset, VersionRecord version) {
     DatasetHead& head = heads_[dataset];
-    head.has_only_reserved_numbers =
-        version.attempt.empty() && (head.last_version == 0 || head.has_only_reserved_numbers);
     head.last_version = std::max(head.last_version, version.number);
     head.last_published_at_ms = std::max(head.last_published_at_ms, version.published_at_ms);
     if (!version.creator.empty()) heads_[dataset].creator = version.creator;
@@ -318,26 +332,19 @@ Task<Status> SaveTokensOfCopiedVersions(SourceStore& source, const CatalogBuilde
   co_return co_await SaveUsedTokens(source, copied);
 }
 
-// The index names the versions whose records are lost, also in an epoch whose record is lost.
-Task<Status> CollectIndexedNumbers(SourceStore& source, const EpochRecord& epoch,
-                                   UsedNumbers& used_numbers) {
-  for (uint64_t epoch_number = epoch.number; epoch_number <= epoch.number + 1; ++epoch_number) {
-    const auto paths = co_await ListIndexedPaths(source, epoch_number);
-    if (!paths) co_return DiscardValue(paths);
-    for (const RecordPath& path : *paths) {
-      if (path.kind != VersionRecord::kKind) continue;
-      uint64_t& number = used_numbers[path.dataset];
-      number = std::max(number, ParseDecimal(path.id).value_or(0));
-    }
-  }
-  co_return {};
+// Returns the highest number of the catalog that the recovery replaces.
+uint64_t FindHighestNumber(const CatalogEntry& stored, const std::vector<DatasetStatePtr>& states) {
+  uint64_t number =
+      DecodeRecord<ClusterRecord>(stored.value).value_or(ClusterRecord()).epoch.first_version;
+  for (const DatasetStatePtr& state : states)
+    number = std::max({number, state->head.last_version, state->head.retention.sequence});
+  return number;
 }
 
 // Runs the steps that a damaged, incomplete or full source fails, while the catalog is still
 // usable.
 Task<Status> PrepareRecovery(CatalogClient& catalog, SourceStore& source, CatalogBuilder& builder,
-                             UsedNumbers& used_numbers, const CatalogEntry& stored,
-                             bool accepts_loss) {
+                             Random& random, const CatalogEntry& stored, bool accepts_loss) {
   if (Status marked = co_await builder.MarkDisk(); !marked) co_return marked;
   // It is read before the records, because the old epoch may still add to both.
   const auto read_index = accepts_loss ? ListIndexEntries : ReadRecordIndex;
@@ -371,16 +378,8 @@ Task<Status> PrepareRecovery(CatalogClient& catalog, SourceStore& source, Catalo
     if (status && is_same_epoch)
       status = co_await SaveTokensOfCopiedVersions(source, builder, *state);
   }
-  if (status && accepts_loss)
-    status = co_await CollectIndexedNumbers(source, builder.old_epoch(), used_numbers);
-  if (status) status = co_await LoadUsedNumbers(catalog, used_numbers);
-  if (!status) co_return status;
-  CollectUsedNumbers(old_datasets, used_numbers);
-  UsedNumbers lost_numbers = used_numbers;
-  std::erase_if(lost_numbers, [&](const auto& entry) {
-    return builder.HasCopied(GetRecordPath(entry.first, VersionRecord{.number = entry.second}));
-  });
-  co_return co_await SaveUsedNumbers(catalog, std::move(lost_numbers));
+  builder.StartNumberRange(FindHighestNumber(stored, states), *indexed_paths, random);
+  co_return status;
 }
 
 // Returns whether nothing shows the catalog to be older than the source, wherever its etcd runs.
@@ -470,7 +469,6 @@ Task<> DeleteForeignCompletions(SourceStore& source) {
 
 Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaConfig& config,
                                                  CatalogClient& catalog, SourceStore& source,
-                                                 UsedNumbers& used_numbers,
                                                  wire::RecoverRequestT request) {
   Random& random = runtime.random();
   const Result<CatalogEntry> stored = co_await catalog.ReadEntry(kClusterKey);
@@ -499,8 +497,8 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   if (is_roster_abandoned && !request.accepts_loss)
     co_return co_await ExplainRefusal(catalog, *stored, MakeAbandonedRosterError(roster).error());
   CatalogBuilder builder(source, *old_epoch, *new_epoch);
-  status = co_await PrepareRecovery(catalog, source, builder, used_numbers, *stored,
-                                    request.accepts_loss);
+  status =
+      co_await PrepareRecovery(catalog, source, builder, random, *stored, request.accepts_loss);
   if (status) status = co_await KeepPinHolders(takeover, *stored, roster);
   if (!status) {
     std::ignore = co_await builder.DeleteCopies();
@@ -508,7 +506,7 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   }
 
   // Old data may hold process pins that were released since, so the hosts register theirs again.
-  const ClusterRecord cluster{ClusterState::kRecovering, *new_epoch};
+  const ClusterRecord cluster{ClusterState::kRecovering, builder.new_epoch()};
   const CatalogTransaction fence{
       .conditions = {{kClusterKey, stored->revision}},
       .puts = {{kClusterKey, EncodeRecord(cluster)}},

@@ -3,18 +3,17 @@
 #include "control/control_generated.h"
 #include "io/runtime.h"
 #include "meta/catalog.h"
-#include "meta/used_numbers.h"
+#include "meta/meta_config.h"
 #include "source/source_store.h"
 
 namespace tidepool {
 
 // Rebuilds `catalog` from the records in `source` and starts a new epoch. Open drafts are lost.
 // An interrupted recovery changes nothing that the next one needs. It refuses another cluster's
-// catalog, and a source that a running cluster uses. It adds the version numbers of the replaced
-// catalog to `used_numbers`.
+// catalog, and a source that a running cluster uses.
 Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaConfig& config,
                                                  CatalogClient& catalog, SourceStore& source,
-                                                 UsedNumbers& used_numbers,
+
                                                  wire::RecoverRequestT request);
 
 }  // namespace tidepool

@@ -104,7 +104,7 @@ TEST_F(RetentionTest, CompleteVersionDeletesABacklogThatExceedsOneTransaction) {
   EXPECT_THAT(Require(second.GetClusterStatus()).retention_backlog.datasets,
               ElementsAre(FieldsAre(kDataset, 1, kWriteCount - 1)));
   commit("complete", /*is_partial=*/false);
-  EXPECT_THAT(ListVersionNumbers(), ElementsAre(kWriteCount + 2));
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(GetFirstVersion()));
   EXPECT_THAT(Require(second.GetClusterStatus()).retention_backlog.datasets, IsEmpty());
 }
 

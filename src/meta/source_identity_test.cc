@@ -427,7 +427,7 @@ TEST_F(SourceIdentityTest, BackupWithTwoHistoriesIsRefusedUntilOneIsDeleted) {
       Require(source->Delete(key));
   }
   Require(second.Recover());
-  EXPECT_TRUE(IsReadable(2));
+  EXPECT_TRUE(IsReadable(ListVersionNumbers().at(1)));
 }
 
 TEST_F(SourceIdentityTest, RosterOfAnAbandonedEpochIsRefusedUntilItIsDeletedOrAccepted) {
@@ -639,7 +639,7 @@ TEST_F(SourceIdentityTest, DiskFromBeforeARecoveryIsReportedAsOld) {
   EXPECT_THAT(Run(second.ListVersions(kDataset)).error().message, HasSubstr("old disk"));
 
   std::swap(GetDisk(), disk);
-  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2));
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, GetFirstVersion()));
 }
 
 TEST_F(SourceIdentityTest, CommitDirectlyAfterASwapDoesNotReachTheDiskOfAnotherEpoch) {

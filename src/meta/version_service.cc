@@ -6,6 +6,7 @@
 
 #include "base/base64.h"
 #include "control/protocol.h"
+#include "meta/number_range.h"
 #include "meta/retention.h"
 #include "meta/source_records.h"
 #include "tidepool/dataset_path.h"
@@ -33,6 +34,19 @@ wire::VersionListT ListOpenDrafts(const DatasetState& state) {
                                 .created_at_ms = draft.created_at_ms});
   }
   return list;
+}
+
+// Returns the setting that has replaced the one with `sequence`, possibly in an earlier epoch.
+Task<Result<RetentionRecord>> ReadNextRetention(ServiceContext& context, std::string dataset,
+                                                uint64_t sequence) {
+  const std::string key = GetRecordPath(std::move(dataset), RetentionRecord{.sequence = sequence})
+                              .Format(context.epoch());
+  const auto keys = co_await ListSourceKeys(context.source, key.substr(0, key.rfind('/') + 1));
+  if (!keys) co_return std::unexpected(keys.error());
+  const auto next_key = std::ranges::upper_bound(*keys, key);
+  if (next_key == keys->end())
+    co_return MakeError(ErrorCode::kNotFound, "the source has no retention record after {}", key);
+  co_return co_await ReadSourceRecord<RetentionRecord>(context.source, *next_key);
 }
 
 }  // namespace
@@ -83,8 +97,10 @@ Task<Result<wire::VersionListT>> VersionService::ListVersions(wire::DatasetReque
     if (const auto version = (*state)->ResolveVersion(kLatestVersion, request.draft); !version)
       co_return std::unexpected(version.error());
   }
+  // A lost version may have had any number that a recovery has skipped.
+  const uint64_t skipped_number = std::max<uint64_t>(context_.epoch().first_version, 1) - 1;
   wire::VersionListT list{
-      .highest_number = (*state)->head.last_version,
+      .highest_number = std::max((*state)->head.last_version, skipped_number),
       .retention_sequence = (*state)->head.retention.sequence,
       .listed_at_ms = ToUnixMilliseconds(context_.runtime.clock().GetWallTime())};
   for (const VersionRecord& version : (*state)->GetRecords<VersionRecord>()) {
@@ -143,20 +159,22 @@ Task<Status> VersionService::DeleteVersion(wire::DeleteRequestT request) {
 
 Task<Status> VersionService::SetRetention(wire::RetentionRequestT request) {
   if (Status valid = ValidateId("request id", request.request_id); !valid) co_return valid;
-  // The sequence number that the request has, if it is or was applied.
-  uint64_t sequence = 0;
+  // Of the setting that the request replaces, if it is or was applied.
+  uint64_t previous_sequence = 0;
   const auto set_retention = [&](DatasetTransaction& transaction) -> Result<RetentionRecord> {
     RetentionRecord current = transaction.state().head.retention;
     current.is_pending |= HasUnstartedDeletions(transaction.state());
     if (request.highest_number == 0 || !transaction.state().CheckExists())
       return MakeError(ErrorCode::kNotFound, "dataset '{}' does not exist", request.dataset);
-    sequence = request.retention_sequence.value_or(current.sequence) + 1;
+    previous_sequence = request.retention_sequence.value_or(current.sequence);
     // A pending setting is completed first, so every sequence number has a record in the source.
     if (current.request_id == request.request_id || current.is_pending ||
-        current.sequence + 1 != sequence) {
+        current.sequence != previous_sequence) {
       return current;
     }
-    return transaction.MutateHead().retention = {.sequence = sequence,
+    const Result<uint64_t> sequence = GetNextNumber(context_.epoch(), current.sequence);
+    if (!sequence) return std::unexpected(sequence.error());
+    return transaction.MutateHead().retention = {.sequence = *sequence,
                                                  .retain_count = request.retain_count,
                                                  .request_id = request.request_id,
                                                  .is_pending = true};
@@ -168,13 +186,11 @@ Task<Status> VersionService::SetRetention(wire::RetentionRequestT request) {
     const Status status = co_await context_.records.RollForward(request.dataset);
     // Equal concurrent settings share one record. A duplicate cannot apply once its number is used.
     const bool is_shared = setting->retain_count == request.retain_count &&
-                           (!request.retention_sequence || sequence <= setting->sequence);
+                           (!request.retention_sequence || previous_sequence < setting->sequence);
     if (!status || is_shared || setting->request_id == request.request_id) co_return status;
   }
-  if (sequence < setting->sequence) {
-    const RecordPath path = GetRecordPath(request.dataset, RetentionRecord{.sequence = sequence});
-    setting =
-        co_await ReadSourceRecord<RetentionRecord>(context_.source, path.Format(context_.epoch()));
+  if (previous_sequence < setting->sequence) {
+    setting = co_await ReadNextRetention(context_, request.dataset, previous_sequence);
     if (!setting) co_return MakeError(ErrorCode::kUnavailable, "{}", setting.error().message);
     if (setting->request_id == request.request_id) co_return {};
   }

@@ -11,7 +11,12 @@ import sys
 import pytest
 
 import tidepool
-from tests.support.cluster import WITHOUT_BACKGROUND_COLLECTION, send_http_request, wait_until
+from tests.support.cluster import (
+    MIN_NUMBER_GAP,
+    WITHOUT_BACKGROUND_COLLECTION,
+    send_http_request,
+    wait_until,
+)
 from tests.support.etcd import find_leader, get_member_status, get_revision, run_etcdctl
 
 
@@ -128,7 +133,7 @@ def test_restored_snapshot_is_refused_until_recover(start_cluster, tmp_path):
     assert cluster.run("cat", "tokens/key").stdout == b"new"
     wait_until(lambda: not cluster.run_json("status", exit_code=None)["awaited_hosts"])
     assert cluster.run_json("gc")["version_count"] == 1
-    assert cluster.publish("tokens", {"key": b"newer"}) == 3
+    assert cluster.publish("tokens", {"key": b"newer"}) >= 2 + MIN_NUMBER_GAP
 
 
 def test_every_restore_is_detected_and_no_restart_is_taken_for_one(start_cluster, tmp_path):

@@ -27,12 +27,12 @@ def test_repeated_publish_command_succeeds(start_cluster, tmp_path):
     command += ["--attempt=1", "--writer=0", "--commit-writers=0"]
     cluster.run(*command)
     cluster.run("recover")
-    cluster.publish("model", {"weights": b"2"})
+    number = cluster.publish("model", {"weights": b"2"})
 
     assert cluster.run_json(*command)["version"] == 1
     write_tree(tmp_path, {"weights": b"3"})
     assert "already committed as model@1" in cluster.run(*command, exit_code=5).stderr
-    assert cluster.list_versions("model") == [1, 2]
+    assert cluster.list_versions("model") == [1, number]
 
 
 @pytest.mark.parametrize("is_erased", [False, True])

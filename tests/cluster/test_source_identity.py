@@ -10,7 +10,7 @@ import sys
 import pytest
 
 import tidepool
-from tests.support.cluster import send_http_request, wait_until
+from tests.support.cluster import MIN_NUMBER_GAP, send_http_request, wait_until
 from tests.support.s3_proxy import create_public_bucket, run_s3_proxy
 from tests.support.trees import MIB, make_bytes, write_tree
 
@@ -157,9 +157,6 @@ def restore_without_catalog(cluster, backup, source, **copy_options):
     cluster.run("recover")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no process or disk knows the lost number"
-)
 def test_restore_without_the_catalog_reuses_no_number(start_cluster, tmp_path):
     source, backup = tmp_path / "source", tmp_path / "backup"
     cluster = start_cluster("--source", source, host_count=0)
@@ -317,4 +314,4 @@ def test_recover_refuses_a_damaged_identity(start_cluster, tmp_path):
 
     path.write_text(content)
     cluster.run("recover")
-    assert cluster.publish("model", {"weights": b"2"}) == 2
+    assert cluster.publish("model", {"weights": b"2"}) > MIN_NUMBER_GAP

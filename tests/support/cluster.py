@@ -21,6 +21,8 @@ SANITIZER_REPORT = re.compile(r"(ERROR|WARNING): \w+Sanitizer|: runtime error: "
 WITHOUT_BACKGROUND_COLLECTION = "--set=meta.gc_interval=0"
 # For a cluster whose source, or a copy of it, is recovered into another etcd, which waits that long.
 WITH_SHORT_LEASE = "--set=meta.source_lease=2s"
+# A recovery skips at least this many version numbers.
+MIN_NUMBER_GAP = 10**8
 
 
 def wait_until(predicate, timeout_s=60):
