@@ -11,3 +11,4 @@
   change in real restarts of virtual machines, and only root reads the DMI UUID.
 - **Cost:** A reboot releases its pins 10 s later. After one that changes the host or the machine id, they stay as stale pins.
 - **Tests:** CopiedStateTest.
+- **Closed:** A reboot [needs a readable, unchanged DMI UUID](source-lease.md#majority-reboot-and-a-moved-etcd). A clone that has it too sends the same messages as a reboot.

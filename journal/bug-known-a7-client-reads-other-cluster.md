@@ -12,3 +12,4 @@
   a cluster of two would stay down after a loss of etcd with one of its machines.
 - **Cost:** A list of two addresses, one of which has never answered, is refused until that one is removed.
 - **Tests:** test_one_wrong_address_cannot_decide_the_cluster, test_wrong_one_of_two_addresses_is_not_used, MetadataAddressesTest.
+- **Closed:** The exception for half of the addresses is [deleted](source-lease.md#majority-reboot-and-a-moved-etcd), at the cost that "Rejected" names.

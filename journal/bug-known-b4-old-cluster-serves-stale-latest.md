@@ -11,3 +11,4 @@
   its original one read of the roster for each metadata node.
 - **Tests:** test_recover_refuses_a_source_that_its_running_cluster_cannot_reach,
   test_isolated_cluster_lists_no_stale_versions_after_a_takeover, and the expected failure IsolatedClusterListsNoStaleVersionAfterATakeover.
+- **Closed** by [the lease](source-lease.md), which replaces both keys and their tests. Now: SourceLeaseTest, test_source_lease.py.

@@ -5,12 +5,36 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
 #include <vector>
 
 #include "io/event_loop.h"
 
 namespace tidepool {
 namespace {
+
+// NOLINTBEGIN(concurrency-mt-unsafe): the test has one thread.
+TEST(SystemProcessTableTest, MachineIdIsTheCredentialIfThatIsAUuid) {
+  const ProcessTable& table = GetSystemProcessTable();
+  const std::string kernel_uuid = table.GetMachineId();
+  std::string directory = testing::TempDir() + "credentials-XXXXXX";
+  ASSERT_NE(mkdtemp(directory.data()), nullptr);
+  setenv("CREDENTIALS_DIRECTORY", directory.c_str(), /*replace=*/1);
+  const auto read_with_credential = [&](std::string_view content) {
+    std::ofstream(directory + "/product_uuid") << content << '\n';
+    return table.GetMachineId();
+  };
+  const std::string uuid = "4c4c4544-0042-3510-8052-b4c04f4b4d32";
+  EXPECT_EQ(read_with_credential(uuid), uuid);
+  for (const char* content :
+       {"", "none", "00000000-0000-0000-0000-000000000000", "FFFFFFFF-FFFF-FFFF-FFFF-FFFFFFFFFFFF"})
+    EXPECT_EQ(read_with_credential(content), kernel_uuid) << content;
+  unsetenv("CREDENTIALS_DIRECTORY");
+  std::filesystem::remove_all(directory);
+}
+// NOLINTEND(concurrency-mt-unsafe)
 
 TEST(SystemProcessTableTest, StoppedChildIsAliveAndKilledChildHasExited) {
   const ProcessTable& table = GetSystemProcessTable();

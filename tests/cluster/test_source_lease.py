@@ -1,11 +1,13 @@
 """A metadata node's lease on the source, and the recovery that waits for it."""
 
 import time
+from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
 import tidepool
 from tests.support.cluster import WITH_SHORT_LEASE, wait_until
+from tests.support.s3_proxy import create_public_bucket, run_s3_proxy
 from tests.support.trees import MIB, make_bytes
 
 SHORT_TIMEOUT = "--set=client.metadata_timeout=3s"
@@ -72,3 +74,24 @@ def test_saturated_source_renews_the_lease(start_cluster):
 
     assert not any(read.is_done() for read in reads)
     cluster.set_source_limits("")
+
+
+def test_roster_polls_skip_the_deleted_rosters(start_cluster, minio):
+    """A versioned bucket would scan their delete markers."""
+    start_numbers = []
+
+    def record_listing(request):
+        query = parse_qs(urlsplit(request.path).query)
+        if query.get("prefix") == ["control/roster/"]:
+            start_numbers.append(int(query.get("start-after", ["0"])[0].rpartition("/")[2]))
+
+    with run_s3_proxy(minio, record_listing) as environment:
+        bucket = create_public_bucket(minio)
+        cluster = start_cluster("--source", f"s3://{bucket}", host_count=0, environment=environment)
+        cluster.publish("tokens", {"shard": b"1"})
+        for _ in range(20):  # Each open without a node writes a roster.
+            cluster.run("cat", "tokens/shard")
+
+        wait_until(lambda: min(start_numbers[-4:]) >= 12)
+        listing = minio.make_client().list_objects_v2(Bucket=bucket, Prefix="control/roster/")
+        assert listing["KeyCount"] < 12
