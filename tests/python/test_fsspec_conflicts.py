@@ -6,7 +6,9 @@ import pickle
 import subprocess
 import sys
 import threading
+import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import fsspec
 import pandas as pd
@@ -16,6 +18,17 @@ import pytest
 import zarr
 
 import tidepool
+from tests.python.fsspec_operations import (
+    REFUSALS,
+    append_in_new_instance,
+    append_in_new_transaction,
+    expect_refusal,
+    read_url,
+    run_in_inherited_context,
+    run_in_new_thread,
+    start_new_transaction,
+    write_url,
+)
 from tidepool.fsspec import _read_set
 
 
@@ -35,9 +48,10 @@ def test_stale_zarr_array(client, dataset, write_elsewhere):
     zarr.create_array(url, shape=(4,), chunks=(2,), dtype="uint8", compressors=None)
     array = zarr.open_array(url, mode="r+")
     write_elsewhere("array/c/0", bytes([1, 0]))
-    with pytest.raises(tidepool.ConflictError, match="read it again"):
+    with expect_refusal():
         array[1] = 2
-    array[1] = 2
+    with start_new_transaction():
+        array[1] = 2
     write_elsewhere("array/c/0", bytes([1, 3]))
     array[2] = 4  # Another chunk.
     assert array[:].tolist() == [1, 3, 4, 0]
@@ -117,7 +131,7 @@ def test_finding_or_creating_a_file_ends_its_lookup(file_system, dataset, write_
     file_system.pipe(f"{dataset}/other", b"")
     awaited, created = f"{dataset}/awaited", f"{dataset}/created"
     assert not (file_system.exists(awaited) or file_system.exists(created))
-    pd.DataFrame().to_csv(f"tidepool://{created}")
+    file_system.pipe(created, b"")
     for key in ("awaited", "created"):
         write_elsewhere(key, b"concurrent")
     assert file_system.exists(awaited, refresh=True)
@@ -137,6 +151,7 @@ def test_append_neither_needs_nor_hides_a_change(file_system, dataset, write_els
     assert file_system.cat(path) == b"123"
     with file_system.open(path, "ab") as file:
         file.write(b"4")
+    assert file_system.cat(path) == b"1234"
     file_system.rm(path)
 
 
@@ -149,10 +164,11 @@ def test_read_and_write_by_url(dataset, write_elsewhere, file_format):
     frame = read_frame(url)
     content = write_frame(pd.DataFrame({"value": [1, 2]}))
     write_elsewhere("table", content.encode() if file_format == "csv" else content)
-    for _ in range(2):
-        with pytest.raises(tidepool.ConflictError):
+    for error_type in REFUSALS:
+        with expect_refusal(error_type):
             write_frame(frame, url)
-    write_frame(read_frame(url) * 2, url)
+    with start_new_transaction():
+        write_frame(read_frame(url) * 2, url)
     assert read_frame(url)["value"].tolist() == [2, 4]
 
 
@@ -200,22 +216,24 @@ def test_transaction_expects_its_reads(file_system, dataset, write_elsewhere, is
     assert file_system.find(dataset) == [f"{dataset}/input"]
 
 
-@pytest.mark.parametrize("is_instance_shared", [False, True])
-def test_threads_lose_no_increment(file_system, dataset, is_instance_shared):
+@pytest.mark.parametrize("is_by_url", [False, True])
+def test_threads_lose_no_increment(file_system, dataset, is_by_url):
     path = f"{dataset}/counter"
     file_system.pipe(path, b"0")
 
-    def get_file_system():
-        return file_system if is_instance_shared else fsspec.filesystem("tidepool")
-
     def increment_counter(_):
         for attempt in range(1000):
-            value = int(get_file_system().cat(path))
-            if attempt == 0:
-                barrier.wait()
-            # The service would detect overlapping writes by itself.
-            with contextlib.suppress(tidepool.ConflictError), write_lock:
-                get_file_system().pipe(path, b"%d" % (value + 1))
+            instance = fsspec.filesystem("tidepool")
+            read, write = (read_url, write_url) if is_by_url else (instance.cat, instance.pipe)
+            with contextlib.suppress(tidepool.ConflictError), contextlib.ExitStack() as transaction:
+                if is_by_url:
+                    transaction.enter_context(instance.transaction)
+                value = int(read(path))
+                if attempt == 0:
+                    barrier.wait()
+                with write_lock:  # The service would detect overlapping writes by itself.
+                    write(path, b"%d" % (value + 1))
+                    transaction.close()
                 break
 
     barrier, write_lock = threading.Barrier(4, timeout=120), threading.Lock()
@@ -224,13 +242,18 @@ def test_threads_lose_no_increment(file_system, dataset, is_instance_shared):
     assert file_system.cat(path) == b"20"
 
 
-def run_in_new_thread(function):
-    with ThreadPoolExecutor(1) as pool:
-        return pool.submit(function).result()
-
-
-def run_in_inherited_context(function):
-    return asyncio.run(asyncio.to_thread(function))
+def test_read_set_stores_no_object_for_each_file():
+    scope, file_count = _read_set.ReadSet(), 200_000
+    file_ids = ((Path("/"), "dataset", str(index)) for index in range(file_count))
+    tracemalloc.start()
+    try:
+        for index, file_id in enumerate(file_ids):
+            scope.set_record(file_id, _read_set.ReadRecord(index))
+        byte_count, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert byte_count < 80 * file_count
+    assert scope.get_record((Path("/"), "dataset", "7")).state == 7
 
 
 @pytest.mark.parametrize("run_in_worker", [run_in_new_thread, run_in_inherited_context])
@@ -238,24 +261,13 @@ class TestWorkerOfTheInstancesCreator:
     def test_update_is_kept(self, file_system, dataset, run_in_worker):
         path = f"{dataset}/log"
         file_system.pipe(path, b"1")
-        content = file_system.cat(path)
-        run_in_worker(lambda: file_system.pipe(path, file_system.cat(path) + b"2"))
-        for _ in range(2):
-            with pytest.raises(tidepool.ConflictError, match="read it again"):
-                file_system.pipe(path, content + b"3")
-        file_system.pipe(path, file_system.cat(path) + b"3")
-        assert file_system.cat(path) == b"123"
-
-    def test_stale_retry_conflicts_after_worker_read(self, file_system, dataset, run_in_worker):
-        path = f"{dataset}/log"
-        file_system.pipe(path, b"1")
         stale_content = file_system.cat(path)
         run_in_worker(lambda: file_system.pipe(path, file_system.cat(path) + b"2"))
-        for _ in range(2):
-            with pytest.raises(tidepool.ConflictError, match="read it again"):
+        for error_type in REFUSALS:
+            with expect_refusal(error_type):
                 file_system.pipe(path, stale_content + b"3")
-            assert run_in_worker(lambda: file_system.cat(path)) == b"12"
-        file_system.pipe(path, file_system.cat(path) + b"3")
+            assert run_in_worker(file_system.cat, path) == b"12"
+        append_in_new_instance(path, b"3")
         assert file_system.cat(path) == b"123"
 
     def test_creation_is_kept(self, file_system, dataset, run_in_worker):
@@ -281,11 +293,9 @@ class TestWorkerOfTheInstancesCreator:
         file_system.pipe(path, b"old")
         file_system.cat(path)
         run_in_worker(lambda: file_system.pipe(path, b"first"))
-        with pytest.raises(tidepool.ConflictError, match="use a new instance"):
+        with expect_refusal():
             run_in_worker(lambda: file_system.pipe(path, b"derived from old"))
         assert file_system.cat(path) == b"first"
-        run_in_worker(lambda: file_system.pipe(path, b"second"))
-        assert file_system.cat(path) == b"second"
 
 
 @pytest.mark.parametrize("run_in_worker", [run_in_new_thread, run_in_inherited_context])
@@ -318,7 +328,6 @@ class TestHandOff:
 
     def test_stale_lookup_conflicts(self, file_system, dataset, run_in_worker):
         path = f"{dataset}/a"
-        file_system.pipe(f"{dataset}/array/zarr.json", b"{}")  # Exempts only its own directory.
         assert not run_in_worker(lambda: file_system.exists(path))
         run_in_worker(lambda: file_system.pipe(path, b"concurrent"))
         with pytest.raises(tidepool.ConflictError):
@@ -333,10 +342,10 @@ class TestHandOff:
         path = f"{dataset}/log"
         file_system.pipe(path, b"1")
         append_in_two_workers(file_system)
-        for error_type in (tidepool.ConflictError, tidepool.InvalidArgumentError):
-            with pytest.raises(error_type, match="that writes it, or use a new instance"):
+        for error_type in REFUSALS:
+            with expect_refusal(error_type):
                 append_in_two_workers(file_system)
-        run_in_worker(lambda: file_system.pipe(path, file_system.cat(path) + b"3"))
+        run_in_worker(append_in_new_transaction, path, b"3")
         append_in_two_workers(fsspec.filesystem("tidepool"))
         assert file_system.cat(path) == b"1232"
 
@@ -349,7 +358,7 @@ def test_writer_thread_refuses_the_second_value_of_one_read(file_system, dataset
         writer.submit(file_system.pipe, path, content + b"2").result()
         with pytest.raises(tidepool.ConflictError):
             writer.submit(file_system.pipe, path, content + b"3").result()
-        writer.submit(file_system.pipe, path, file_system.cat(path) + b"3").result()
+        writer.submit(append_in_new_instance, path, b"3").result()
     assert file_system.cat(path) == b"123"
 
 
@@ -361,6 +370,7 @@ def test_pyarrow_retries_and_writes_again(file_system, client, dataset, write_el
     write_elsewhere("table", client.open(dataset).read("other"))
     with pytest.raises(tidepool.ConflictError):
         pq.write_table(table, path, filesystem=file_system)
+    file_system = fsspec.filesystem("tidepool")
     table = pq.read_table(path, filesystem=file_system)
     for copy_count in (2, 3):
         pq.write_table(pa.concat_tables([table] * copy_count), path, filesystem=file_system)
@@ -374,9 +384,9 @@ def test_tasks_lose_no_increment(file_system, dataset):
     async def increment_counter():
         for _ in range(1000):
             with contextlib.suppress(tidepool.ConflictError):
-                value = int(file_system.cat(path))
+                value = int((instance := fsspec.filesystem("tidepool")).cat(path))
                 await asyncio.sleep(0)
-                file_system.pipe(path, b"%d" % (value + 1))
+                instance.pipe(path, b"%d" % (value + 1))
                 break
 
     async def run_tasks():
@@ -390,7 +400,6 @@ def test_tasks_lose_no_increment(file_system, dataset):
 def read_many_files(file_system, dataset, monkeypatch):
     """A function that reads ten times as many files as a read set has buckets."""
     monkeypatch.setattr(_read_set, "_BUCKET_COUNT", 4)
-    monkeypatch.setattr(_read_set, "_process_reads", _read_set._ProcessReadSet())
     paths = [f"{dataset}/{index}" for index in range(40)]
     file_system.pipe(dict.fromkeys(paths, b"old"))
     return lambda: [file_system.cat_file(path) for path in paths]
@@ -400,13 +409,11 @@ def test_earliest_of_many_reads_still_conflicts(
     file_system, dataset, write_elsewhere, read_many_files
 ):
     read_many_files()
-    assert sum(map(len, _read_set._process_reads.totals._buckets.values())) == 40 * 40
     write_elsewhere("0", b"concurrent")
     with pytest.raises(tidepool.ConflictError, match="read it again"):
         file_system.pipe(f"{dataset}/0", b"derived")
     file_system.pipe(f"{dataset}/1", b"derived")
-    file_system.pipe(f"{dataset}/0", file_system.cat(f"{dataset}/0") + b", derived")
-    assert file_system.cat(f"{dataset}/0") == b"concurrent, derived"
+    assert file_system.cat(f"{dataset}/0") == b"concurrent"
 
 
 def test_many_reads_of_several_versions(file_system, dataset, write_elsewhere, read_many_files):
@@ -436,7 +443,7 @@ def test_read_conflicts_with_a_removal(
     assert not file_system.exists(f"{dataset}/0")
 
 
-def test_own_removal_ends_reads(file_system, dataset, read_many_files):
+def test_writer_recreates_the_files_that_it_has_removed(file_system, dataset, read_many_files):
     read_many_files()
     paths = file_system.find(dataset)
     file_system.rm(dataset, recursive=True)
@@ -475,29 +482,29 @@ def test_write_through_a_cache_is_refused(file_system, dataset, layer, is_failin
         assert file.read() == file_system.cat(f"{dataset}/a") == b"old"
 
 
-def read_url(path):
-    return fsspec.filesystem("tidepool").cat_file(path)
-
-
-def write_url(path, content):
-    fsspec.filesystem("tidepool").pipe_file(path, content)
-
-
 @pytest.mark.parametrize("is_by_url", [False, True])
 def test_repeated_read_hides_no_change(file_system, dataset, write_elsewhere, is_by_url):
     read, write = (read_url, write_url) if is_by_url else (file_system.cat, file_system.pipe)
-    paths = [f"{dataset}/{key}" for key in "ab"]
-    write(paths[0], b"")
+    write(path := f"{dataset}/a", b"")
     for content in (b"old", b"concurrent"):
-        for key in "ab":
-            write_elsewhere(key, content)
+        write_elsewhere("a", content)
         file_system.invalidate_cache()
-        assert list(map(read, paths)) == [content] * 2
-    with pytest.raises(tidepool.ConflictError):
-        write(paths[0], b"old, derived")
-    for path in paths:  # One conflict permits the retry for every file.
-        write(path, read(path) + b", derived")
-        assert read(path) == b"concurrent, derived"
+        assert read(path) == content
+    with expect_refusal():
+        write(path, b"old, derived")
+    assert read(path) == b"concurrent"
+
+
+def test_later_read_of_an_older_view_conflicts(dataset, write_elsewhere):
+    array = zarr.create_array(
+        f"tidepool://{dataset}/array", shape=(2,), dtype="uint8", compressors=None
+    )
+    assert array.nchunks_initialized == 0  # Its instance now has a view without the chunk.
+    write_elsewhere("array/c/0", bytes([100, 0]))
+    assert read_url(f"{dataset}/array/c/0") == bytes([100, 0])
+    with expect_refusal():
+        array[1] = 1
+    assert array[:].tolist() == [100, 0]
 
 
 def test_new_instance_expects_only_its_own_read(file_system, dataset, write_elsewhere):
@@ -525,8 +532,8 @@ def test_work_items_of_one_thread_conflict(file_system, dataset, is_by_url):
         pool.submit(write, path, first + b"2").result()
         error = pool.submit(write, path, second + b"3").exception()
         assert isinstance(error, tidepool.ConflictError)
-        pool.submit(lambda: write(path, read(path) + b"3")).result()
-    assert read(path) == b"123"
+        pool.submit(append_in_new_instance, path, b"3").result()
+    assert read_url(path) == b"123"
 
 
 @pytest.mark.parametrize("is_by_url", [False, True])
@@ -550,13 +557,29 @@ def test_tasks_that_share_an_io_thread_conflict(file_system, dataset, is_by_url)
 def test_readers_do_not_fail_periodic_saves_by_url(dataset):
     write_url(path := f"{dataset}/state", b"0")
     read_url(path)
-    for content in (b"1", b"2"):
-        with ThreadPoolExecutor(1) as pool:
-            pool.submit(write_url, path, content).result()
-    assert read_url(path) == b"2"
-    for content in (b"3", b"4", b"5"):
+    for content in (b"1", b"2", b"3"):
         write_url(path, content)
-        assert [run_in_new_thread(lambda: read_url(path)) for _ in range(2)] == [content] * 2
+        assert [run_in_new_thread(read_url, path) for _ in range(2)] == [content] * 2
+
+
+def test_one_writer_alternates_between_scopes(file_system, dataset):
+    write_url(path := f"{dataset}/a", b"")
+    for _ in range(2):
+        file_system.pipe(path, file_system.cat(path) + b"1")
+        write_url(path, read_url(path) + b"2")
+        append_in_new_transaction(path, b"3")
+        append_in_new_instance(path, b"4")
+    assert read_url(path) == b"12341234"
+
+
+def test_another_writer_recreates_a_removed_file_by_url(file_system, dataset):
+    write_url(path := f"{dataset}/a", b"old")
+    read_url(path)
+    file_system.rm(path)
+    run_in_new_thread(write_url, path, b"new")
+    with expect_refusal():
+        run_in_new_thread(write_url, path, b"derived from old")
+    assert read_url(path) == b"new"
 
 
 @pytest.mark.parametrize("is_listed", [False, True])
@@ -566,7 +589,7 @@ def test_read_by_number(file_system, dataset, write_elsewhere, is_listed):
     write_elsewhere("a", b"1")
     with pytest.raises(tidepool.ConflictError):
         write_url(path, b"derived")
-    write_url(path, read_url(path) + b"2")
+    append_in_new_transaction(path, b"2")
     assert read_url(path) == b"12"
 
 
@@ -587,8 +610,8 @@ def test_read_before_a_named_draft(file_system, client, dataset, write_elsewhere
     with client.publish(dataset, draft="update", base="latest"):
         with pytest.raises(tidepool.ConflictError):
             file_system.pipe(draft_path, b"derived")
-        file_system.pipe(draft_path, file_system.cat(draft_path) + b"2")
-    file_system.pipe(path, file_system.cat(path) + b"3")
+        append_in_new_instance(draft_path, b"2")
+    append_in_new_instance(path, b"3")
     assert file_system.cat(path) == b"123"
 
 
@@ -606,8 +629,9 @@ def test_indirect_change_expects_the_read(file_system, dataset, write_elsewhere,
     write_elsewhere("inbox/a", b"concurrent")
     with pytest.raises(tidepool.ConflictError):
         change(file_system, dataset)
-    assert file_system.cat(path) == b"concurrent"
-    change(file_system, dataset)
+    new_instance = fsspec.filesystem("tidepool")
+    assert new_instance.cat(path) == b"concurrent"
+    change(new_instance, dataset)
 
 
 @pytest.mark.parametrize("stop", [2, 4])
@@ -620,7 +644,8 @@ def test_zarr_read_and_write_by_url(dataset, write_elsewhere, stop):
         with pytest.raises(tidepool.ConflictError):
             zarr.open_array(url)[:stop] = values + 1
         for _ in range(2):
-            zarr.open_array(url)[:stop] = zarr.open_array(url)[:stop] + 1
+            with start_new_transaction():
+                zarr.open_array(url)[:stop] = zarr.open_array(url)[:stop] + 1
         return zarr.open_array(url)[:2].tolist()
 
     assert run_in_new_thread(increment_twice) == [102, 3]
@@ -634,15 +659,25 @@ def test_transaction_expects_its_lookups(file_system, dataset, write_elsewhere):
         file_system.pipe(f"{dataset}/output", b"")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the calls equal those of a retry")
 def test_value_from_before_a_retry_conflicts(dataset, write_elsewhere):
     write_url(path := f"{dataset}/a", b"old")
     content = read_url(path)
     write_elsewhere("a", b"concurrent")
-    for _ in range(2):
-        with contextlib.suppress(tidepool.ConflictError):
+    for error_type in REFUSALS:
+        with expect_refusal(error_type):
             write_url(path, content)
         assert read_url(path) == b"concurrent"
+
+
+@pytest.mark.parametrize("append_suffix", [append_in_new_instance, append_in_new_transaction])
+def test_new_scope_does_not_reset_the_process_scope(dataset, write_elsewhere, append_suffix):
+    write_url(path := f"{dataset}/a", b"old")
+    content = read_url(path)
+    write_elsewhere("a", b"concurrent")
+    append_suffix(path, b", derived")
+    with expect_refusal():
+        write_url(path, content)
+    assert read_url(path) == b"concurrent, derived"
 
 
 def test_concurrent_workers_cannot_both_write_one_read(dataset):
@@ -651,9 +686,9 @@ def test_concurrent_workers_cannot_both_write_one_read(dataset):
 
     def write_stale_value():
         assert has_written.wait(120)
-        with pytest.raises(tidepool.ConflictError, match="read it again"):
+        with expect_refusal():
             write_url(path, content + b"3")
-        write_url(path, read_url(path) + b"3")
+        append_in_new_transaction(path, b"3")
 
     with ThreadPoolExecutor(2) as pool:
         second = pool.submit(write_stale_value)
@@ -664,44 +699,39 @@ def test_concurrent_workers_cannot_both_write_one_read(dataset):
 
 def test_another_threads_conflict_permits_no_retry(dataset, write_elsewhere):
     write_url(path := f"{dataset}/a", b"old")
-    content = run_in_new_thread(lambda: read_url(path))
+    content = run_in_new_thread(read_url, path)
     write_elsewhere("a", b"concurrent")
-    with pytest.raises(tidepool.ConflictError):
-        run_in_new_thread(lambda: write_url(path, content))
+    for error_type in REFUSALS:
+        with expect_refusal(error_type):
+            run_in_new_thread(lambda: read_url(path) and write_url(path, content))
     assert read_url(path) == b"concurrent"
-    with pytest.raises(tidepool.ConflictError):
-        write_url(path, content)
-    write_url(path, read_url(path) + b", derived")
-    assert read_url(path) == b"concurrent, derived"
-
-
-def test_each_attempt_runs_in_a_new_thread(dataset, write_elsewhere):
-    def append_suffix(concurrent_content=None):
-        content = read_url(path)
-        if concurrent_content:
-            write_elsewhere("a", concurrent_content)
-        write_url(path, content + b"2")
-
-    write_url(path := f"{dataset}/a", b"0")
-    with pytest.raises(tidepool.ConflictError):
-        run_in_inherited_context(lambda: append_suffix(b"1"))
-    run_in_inherited_context(append_suffix)
-    assert read_url(path) == b"12"
 
 
 def test_threads_modify_a_file_in_turn_beside_an_idle_reader(dataset):
     write_url(path := f"{dataset}/a", b"")
     read_url(path)
-    lock, barrier = threading.Lock(), threading.Barrier(2, timeout=120)
-
-    def append_suffix(_):
-        barrier.wait()
-        with lock:
-            write_url(path, read_url(path) + b"+")
-
-    with ThreadPoolExecutor(2) as pool:
-        list(pool.map(append_suffix, range(4)))
+    for append_suffix in [append_in_new_instance, append_in_new_transaction] * 2:
+        run_in_new_thread(append_suffix, path, b"+")
     assert read_url(path) == b"++++"
+
+
+def test_tasks_of_a_submitted_coroutine_are_separate_writers(dataset):
+    write_url(path := f"{dataset}/a", b"1")
+    content = read_url(path)
+
+    async def append_suffix(suffix):
+        write_url(path, content + suffix)
+
+    async def run_tasks():
+        await asyncio.gather(append_suffix(b"2"), append_suffix(b"3"))
+
+    async def submit_coroutine():
+        future = asyncio.run_coroutine_threadsafe(run_tasks(), asyncio.get_running_loop())
+        await asyncio.wrap_future(future)
+
+    with expect_refusal():
+        asyncio.run(submit_coroutine())
+    assert read_url(path) == b"12"
 
 
 def test_gathered_tasks_cannot_both_write_one_read(dataset):
@@ -726,29 +756,31 @@ def test_successive_tasks_read_and_write_by_url(dataset):
         return function(*arguments)
 
     write_url(path := f"{dataset}/a", b"1")
-    asyncio.run(run_cell(read_url, path))
-    for _ in range(2):
-        asyncio.run(run_cell(lambda: write_url(path, read_url(path) + b"2")))
-    assert read_url(path) == b"122"
+    asyncio.run(run_cell(lambda: write_url(path, read_url(path) + b"2")))
+    with expect_refusal():
+        asyncio.run(run_cell(lambda: write_url(path, read_url(path) + b"3")))
+    asyncio.run(run_cell(append_in_new_transaction, path, b"3"))
+    assert read_url(path) == b"123"
 
 
-def test_processes_take_turns_by_url(dataset, write_elsewhere):
-    write_url(path := f"{dataset}/a", b"")
-    for _ in range(2):
-        write_url(path, read_url(path) + b"1")
-        write_elsewhere("a", tidepool.open(dataset).read("a") + b"2")
-    assert read_url(path) == b"1212"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the calls equal taking turns")
 def test_value_from_before_an_own_write_conflicts(dataset, write_elsewhere):
     write_url(path := f"{dataset}/a", b"old")
     write_url(path, content := read_url(path) + b", derived")
     write_elsewhere("a", b"concurrent")
     read_url(path)
-    with contextlib.suppress(tidepool.ConflictError):
+    with expect_refusal():
         write_url(path, content)
     assert read_url(path) == b"concurrent"
+
+
+def test_older_zarr_array_of_one_thread_conflicts(dataset):
+    older = zarr.create_array(url := f"tidepool://{dataset}/array", shape=(1,), dtype="uint8")
+    zarr.open_array(url).attrs["first"] = 1
+    with expect_refusal():
+        older.attrs["second"] = 2
+    with start_new_transaction():
+        zarr.open_array(url).attrs["second"] = 2
+    assert zarr.open_array(url).attrs.asdict() == {"first": 1, "second": 2}
 
 
 def test_threads_share_a_zarr_chunk(dataset, monkeypatch):
@@ -764,5 +796,6 @@ def test_threads_share_a_zarr_chunk(dataset, monkeypatch):
     monkeypatch.setattr(file_system_type, "open", open_after_assignment)
     with pytest.raises(tidepool.ConflictError):
         array[0] = 1
-    array[0] = 1
+    with start_new_transaction():
+        array[0] = 1
     assert array[:].tolist() == [1, 2]

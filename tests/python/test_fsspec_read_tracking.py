@@ -15,7 +15,18 @@ import pytest
 import zarr
 from fsspec.generic import rsync
 
-from tidepool import ConflictError, InvalidArgumentError
+from tests.python.fsspec_operations import (
+    REFUSALS,
+    append_in_new_instance,
+    append_in_new_transaction,
+    expect_refusal,
+    read_url,
+    run_in_new_thread,
+    start_new_transaction,
+    suppress_refusal,
+    write_url,
+)
+from tidepool import ConflictError
 from tidepool.fsspec import TidepoolFileSystem
 
 TIMEOUT_SECONDS = 120
@@ -34,28 +45,9 @@ def thread_pool():
         yield pool
 
 
-def read_url(url):
-    with fsspec.open(url, "rb") as file:
-        return file.read()
-
-
-def write_url(url, content, mode="wb"):
-    with fsspec.open(url, mode) as file:
-        file.write(content)
-
-
-def run_in_new_thread(function, *arguments):
-    with ThreadPoolExecutor(1) as pool:
-        return pool.submit(function, *arguments).result()
-
-
 def run_program(source, *arguments):
     command = [sys.executable, "-c", textwrap.dedent(source), *arguments]
     return subprocess.run(command, capture_output=True, check=True).stdout
-
-
-def suppress_refusal():
-    return contextlib.suppress(ConflictError, InvalidArgumentError)
 
 
 @pytest.mark.parametrize("suffix", ["", "@next"], ids=["transaction", "named_draft"])
@@ -199,24 +191,65 @@ def test_removal_of_polled_file(file_system, url, polled_url, operation):
     assert not file_system.exists(polled_url)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write expects the first read")
-def test_write_of_polled_file(polled_url):
-    with suppress_refusal():
+@pytest.mark.parametrize("append_suffix", [append_in_new_instance, append_in_new_transaction])
+def test_write_of_polled_file(polled_url, append_suffix):
+    with expect_refusal():
         write_url(polled_url, b"accepted")
-    assert read_url(polled_url) == b"accepted"
-
-
-def test_refusal_of_polled_file_names_a_remedy(polled_url):
-    with pytest.raises(ConflictError, match="read it again"):
-        write_url(polled_url, b"accepted")
-    write_url(polled_url, read_url(polled_url) + b", accepted")
+    append_suffix(polled_url, b", accepted")
     assert read_url(polled_url) == b"done, accepted"
+
+
+def test_removal_expects_its_own_last_read(file_system, url, publish_objects):
+    read_url(path := f"{url}/a")
+    publish_objects({"a": b"unprocessed"}).close()
+    assert run_in_new_thread(read_url, path) == b"unprocessed"
+    with expect_refusal():
+        file_system.rm(path)
+    file_system.cat_file(path, end=0)
+    file_system.rm(path)
+    assert not file_system.exists(path)
+
+
+def test_first_read_during_a_transaction_does_not_block_its_writer(url):
+    with start_new_transaction():
+        write_url(path := f"{url}/a", b"step 1")
+        assert run_in_new_thread(read_url, path) == b"old"
+        write_url(path, b"step 2")
+    write_url(path, b"step 3")
+    with expect_refusal():
+        run_in_new_thread(write_url, path, b"derived from old")
+    assert read_url(path) == b"step 3"
+
+
+def test_lookup_during_a_transaction_is_kept(file_system, url):
+    other, path = fsspec.filesystem("tidepool"), f"{url}/new"
+    with file_system.transaction:
+        assert not file_system.exists(path)
+        file_system.pipe(path, b"first")
+        assert not run_in_new_thread(other.exists, path)
+    with expect_refusal():
+        run_in_new_thread(write_url, path, b"default")
+    assert read_url(path) == b"first"
+
+
+@pytest.mark.parametrize("suffix", ["", "@next"], ids=["transaction", "named_draft"])
+def test_discarded_change_leaves_the_file_to_any_writer(client, dataset, url, suffix):
+    content = read_url(f"{url}/a")
+    with (
+        pytest.raises(ZeroDivisionError),
+        client.publish(dataset, draft="next", base="latest") if suffix else start_new_transaction(),
+    ):
+        write_url(f"{url}{suffix}/a", b"discarded")
+        assert read_url(f"{url}{suffix}/a") == b"discarded"
+        raise ZeroDivisionError
+    run_in_new_thread(write_url, f"{url}/a", content + b" derived")
+    assert read_url(f"{url}/a") == b"old derived"
 
 
 def test_queue_consumer_reuses_a_file_name(file_system, url, publish_objects):
     for content in (b"1", b"2", b"3"):
         publish_objects({"job": content}).close()
-        assert run_in_new_thread(file_system.cat, f"{url}/job") == content
+        assert read_url(f"{url}/job") == content
         file_system.mv(f"{url}/job", f"{url}/finished")
         assert read_url(f"{url}/finished") == content
         file_system.rm(f"{url}/finished")
@@ -244,10 +277,34 @@ def test_reader_thread_does_not_block_the_only_writer(url, thread_pool, monkeypa
 @pytest.mark.parametrize("is_by_url", [False, True])
 def test_single_io_thread_saves_repeatedly(file_system, url, thread_pool, is_by_url):
     read, write = (read_url, write_url) if is_by_url else (file_system.cat, file_system.pipe)
-    assert thread_pool.submit(read, f"{url}/a").result() == b"old"
-    for content in (b"step 1", b"step 2"):
-        thread_pool.submit(write, f"{url}/a", content).result()
-    assert read_url(f"{url}/a") == b"step 2"
+
+    def save_in_transaction(content):
+        with start_new_transaction():
+            read(path)
+            write(path, content)
+
+    path = f"{url}/a"
+    assert thread_pool.submit(read, path).result() == b"old"
+    thread_pool.submit(write, path, b"step 1").result()
+    with expect_refusal():
+        thread_pool.submit(write, path, b"step 2").result()
+    for content in (b"step 2", b"step 3"):
+        thread_pool.submit(save_in_transaction, content).result()
+    assert read_url(path) == b"step 3"
+
+
+def test_retrying_threads_lose_no_zarr_increment(url):
+    def increment_element(_):
+        for _ in range(1000):
+            with contextlib.suppress(ConflictError):
+                with start_new_transaction():
+                    array[0] = array[0] + 1
+                break
+
+    array = zarr.create_array(f"{url}/array", shape=(2,), dtype="uint8")
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(increment_element, range(12)))
+    assert zarr.open_array(f"{url}/array")[0] == 12
 
 
 @pytest.mark.parametrize("key", ["state.json", "model.pt", "last.ckpt"])
@@ -259,7 +316,7 @@ def test_resume_conflicts_only_with_a_later_change(url, publish_objects, key):
     publish_objects({f"other/{key}": b"concurrent"}).close()
     with pytest.raises(ConflictError, match="read it again"):
         write_url(f"{url}/other/{key}", b"resumed")
-    write_url(f"{url}/other/{key}", read_url(f"{url}/other/{key}") + b", resumed")
+    append_in_new_transaction(f"{url}/other/{key}", b", resumed")
     assert read_url(f"{url}/other/{key}") == b"concurrent, resumed"
 
 
@@ -283,27 +340,6 @@ def test_validation_in_transaction_counts_as_a_read(file_system, url, publish_ob
     publish_objects({"a": b"concurrent"}).close()
     with pytest.raises(ConflictError):
         file_system.pipe(f"{url}/a", content + b" derived")
-
-
-@pytest.mark.parametrize("is_in_transaction", [False, True])
-def test_retrying_threads_lose_no_increment(file_system, url, is_in_transaction):
-    def increment_file():
-        file_system.pipe(f"{url}/a", file_system.cat(f"{url}/a") + b"+")
-
-    def increment_element():
-        array[0] = array[0] + 1
-
-    def retry_conflicts(function):
-        for _ in range(1000):
-            with contextlib.suppress(ConflictError):
-                function()
-                break
-
-    with file_system.transaction if is_in_transaction else contextlib.nullcontext():
-        array = zarr.create_array(f"{url}/array", shape=(2,), dtype="uint8")
-        with ThreadPoolExecutor(4) as pool:
-            list(pool.map(retry_conflicts, [increment_file] * 12 + [increment_element] * 12))
-    assert read_url(f"{url}/a").count(b"+") == zarr.open_array(f"{url}/array")[0] == 12
 
 
 @pytest.mark.parametrize("versions", [["1"], ["1", "latest"]], ids=["resume", "merge"])
@@ -357,19 +393,39 @@ def test_hand_off_in_one_draft_loses_no_update(file_system, client, dataset, url
         run_in_new_thread(lambda: file_system.pipe(path, file_system.cat(path) + b" concurrent"))
         with pytest.raises(ConflictError, match="read it again"):
             run_in_new_thread(file_system.pipe, path, content + b" derived")
-        run_in_new_thread(lambda: file_system.pipe(path, file_system.cat(path) + b" derived"))
+        append_in_new_instance(path, b" derived")
     assert read_url(f"{url}/a") == b"old concurrent derived"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no version dates the change")
 def test_resumed_job_saves_after_another_writers_retention(client, dataset, url, publish_objects):
     publish_objects({"a": b"diverged"}).close()
     content = read_url(f"{url}@1/a")
     client.set_retention(dataset, 1)
     publish_objects({"a": b"diverged", "log": b""}).close()
-    with suppress_refusal():
+    with expect_refusal():  # No retained version shows that the change preceded the read.
+        write_url(f"{url}/a", content)
+    with start_new_transaction():
+        assert read_url(f"{url}/a") == b"diverged"
         write_url(f"{url}/a", content)
     assert read_url(f"{url}/a") == b"old"
+
+
+@pytest.mark.parametrize("suffix", ["", "@next"], ids=["transaction", "named_draft"])
+def test_loop_around_a_draft_with_two_writers_ends(client, dataset, url, suffix):
+    def update_file(append_suffix):
+        instance, path = fsspec.filesystem("tidepool"), f"{url}{suffix}/a"
+        with (
+            client.publish(dataset, draft="next", base="latest") if suffix else instance.transaction
+        ):
+            read_url(path)
+            run_in_new_thread(instance.pipe, path, b"worker")
+            append_suffix(path, b" main")
+
+    for error_type in REFUSALS:
+        with expect_refusal(error_type):
+            update_file(lambda path, content: write_url(path, read_url(path) + content))
+    update_file(append_in_new_instance)
+    assert read_url(f"{url}/a") == b"worker main"
 
 
 @pytest.mark.parametrize("has_draft", [False, True])
@@ -492,9 +548,8 @@ def test_slow_clock_permits_a_restore(url, publish_objects, monkeypatch):
 
 @pytest.mark.parametrize("suffix", ["", "@next"], ids=["transaction", "named_draft"])
 @pytest.mark.parametrize("is_read_in_draft", [False, True])
-@pytest.mark.parametrize("remedy", ["retry", "new_instance", "removal"])
 def test_repeated_read_in_a_draft_hides_no_change(
-    file_system, client, dataset, url, suffix, is_read_in_draft, remedy
+    file_system, client, dataset, url, suffix, is_read_in_draft
 ):
     path = f"{url}{suffix}/a"
     content = None if is_read_in_draft else file_system.cat(f"{url}/a")
@@ -505,16 +560,9 @@ def test_repeated_read_in_a_draft_hides_no_change(
         content = content or file_system.cat(path)
         run_in_new_thread(lambda: file_system.pipe(path, file_system.cat(path) + b" concurrent"))
         assert read_url(path) == b"old concurrent"
-        if remedy == "retry":
-            with pytest.raises(ConflictError, match="read it again"):
-                write_url(path, content + b" stale")
-            write_url(path, read_url(path) + b" derived")
-        elif remedy == "new_instance":
-            instance = fsspec.filesystem("tidepool")
-            instance.pipe(path, instance.cat(path) + b" derived")
-        else:
-            file_system.rm(path)
-            write_url(path, b"old concurrent derived")
+        with expect_refusal():
+            write_url(path, content + b" stale")
+        append_in_new_instance(path, b" derived")
     assert read_url(f"{url}/a") == b"old concurrent derived"
 
 
@@ -529,68 +577,31 @@ def test_read_before_the_first_change_of_a_transaction_is_kept(
         if is_read_by_url_too:
             read_url(f"{url}/a")
         file_system.cat(f"{url}/a")
-        with pytest.raises(ConflictError, match="between two reads"):
+        with expect_refusal():
             file_system.pipe(f"{url}/a", content + b" stale")
-        file_system.pipe(f"{url}/a", file_system.cat(f"{url}/a") + b" derived")
+        append_in_new_instance(f"{url}/a", b" derived")
     assert read_url(f"{url}/a") == b"concurrent derived"
 
 
-def test_loop_around_a_draft_with_two_reads_ends(client, dataset, url):
-    def update_file(instance):
-        with client.publish(dataset, draft="next", base="latest"):
-            read_url(path := f"{url}@next/a")
-            run_in_new_thread(write_url, path, b" worker", "ab")
-            content = instance.cat(path) if instance else read_url(path)
-            (instance.pipe if instance else write_url)(path, content + b" main")
-
-    for _ in range(2):
-        for error_type in (ConflictError, InvalidArgumentError):
-            with pytest.raises(error_type, match="use one new instance"):
-                update_file(None)
-        update_file(fsspec.filesystem("tidepool"))
-    assert read_url(f"{url}/a") == b"old" + b" worker main" * 2
-
-
-def test_first_refusal_of_each_queued_writer_is_a_conflict(url):
-    read_url(f"{url}/a")
-    has_written = threading.Event()
-
-    def write_state():
-        assert has_written.wait(TIMEOUT_SECONDS)
-        write_url(f"{url}/a", b"stale")
-
-    with ThreadPoolExecutor(4) as pool:
-        futures = [pool.submit(write_state) for _ in range(3)]
-        pool.submit(write_url, f"{url}/a", b"first").exception()
-        has_written.set()
-    assert [type(future.exception()) for future in futures] == [ConflictError] * 3
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the calls equal two phases of a job")
 def test_repeated_read_of_a_shared_zarr_array_hides_no_change(url):
     array = zarr.create_array(f"{url}/array", shape=(2,), dtype="uint8")
     value = array[0]
     run_in_new_thread(array.__setitem__, 0, 100)
     array[:]
-    with suppress_refusal():
+    with expect_refusal():
         array[0] = value + 1
-    assert array[0] == 100
-
-
-def test_zarr_job_reads_again_after_its_threads_have_written(url):
-    array = zarr.create_array(f"{url}/array", shape=(2,), dtype="uint8")
-    assert not array[:].any()
-    run_in_new_thread(array.__setitem__, 0, 100)
-    array[:] = array[:] + 1
+    with start_new_transaction():
+        array[:] = array[:] + 1
     assert array[:].tolist() == [101, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the value may derive from the read")
 def test_constant_assignment_after_another_threads(url):
     array = zarr.create_array(f"{url}/array", shape=(2,), dtype="uint8")
     assert array[0] == 0
     run_in_new_thread(array.__setitem__, 1, 2)
-    with suppress_refusal():
+    with expect_refusal():
+        array[0] = 1
+    with start_new_transaction():
         array[0] = 1
     assert array[:].tolist() == [1, 2]
 
@@ -610,25 +621,17 @@ def test_async_zarr_tasks_lose_no_assignment(url, monkeypatch):
     assert array[1] == 2
 
 
-SECOND_SAVE_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the second value may derive from the second read"
-)
-
-
-@pytest.mark.parametrize("reads_again", [True, pytest.param(False, marks=SECOND_SAVE_XFAIL)])
-@pytest.mark.parametrize("suffix", ["", "@next"], ids=["single_thread", "named_draft"])
-def test_pool_saves_repeatedly_after_two_reads(
-    file_system, client, dataset, url, suffix, reads_again
-):
+@pytest.mark.parametrize("base", [None, "latest"])
+def test_pool_saves_repeatedly_after_two_reads(file_system, client, dataset, url, base):
     def save_state(content):
-        if reads_again and content != b"step 1":
-            file_system.cat(f"{url}{suffix}/a")
-        with suppress_refusal():
-            file_system.pipe(f"{url}{suffix}/a", content)
+        instance = fsspec.filesystem("tidepool")
+        if base:
+            instance.cat_file(f"{url}@next/a", end=0)
+        instance.pipe(f"{url}@next/a", content)
 
-    with ThreadPoolExecutor(2 if suffix else 1) as pool:
+    with ThreadPoolExecutor(2) as pool:
         list(pool.map(file_system.cat, [f"{url}/a"] * 2))
-        with client.publish(dataset, draft="next") if suffix else contextlib.nullcontext():
+        with client.publish(dataset, draft="next", base=base):
             for content in (b"step 1", b"step 2"):
                 pool.submit(save_state, content).result()
     assert read_url(f"{url}/a") == b"step 2"
@@ -636,6 +639,7 @@ def test_pool_saves_repeatedly_after_two_reads(
 
 def test_commit_after_numbered_reads_lists_versions_once(file_system, url, monkeypatch):
     file_system.pipe({f"{url}/input/{index}": b"row" for index in range(10)})
+    file_system.pipe({f"{url}/input/{index}": b"changed" for index in range(10)})
     for index in range(10):
         file_system.cat(f"{url}@2/input/{index}")
     client_type, listed_datasets = type(file_system.client), []
@@ -646,32 +650,21 @@ def test_commit_after_numbered_reads_lists_versions_once(file_system, url, monke
         return list_versions(client, dataset)
 
     monkeypatch.setattr(client_type, "list_versions", record_listing)
-    file_system.rm(f"{url}/input", recursive=True)
+    run_in_new_thread(lambda: file_system.rm(f"{url}/input", recursive=True))
     assert len(listed_datasets) == 1
 
 
-@pytest.mark.parametrize(
-    "attempt_count",
-    [
-        2,
-        pytest.param(
-            1,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the value may derive from the read"
-            ),
-        ),
-    ],
-)
-def test_constant_assignment_after_gathered_assignments(url, attempt_count):
+def test_constant_assignment_after_gathered_assignments(url):
     array = zarr.create_array(f"{url}/array", shape=(4,), chunks=(2,), dtype="uint8")
 
     async def assign_elements(async_array):
         await async_array.setitem(slice(None), 1)
         await async_array.getitem(slice(None))
         await asyncio.gather(async_array.setitem(0, 2), async_array.setitem(2, 2))
-        for _ in range(attempt_count):
-            with suppress_refusal():
-                await async_array.setitem(1, 3)
+        with expect_refusal():
+            await async_array.setitem(1, 3)
+        with start_new_transaction():
+            await async_array.setitem(1, 3)
 
     asyncio.run(assign_elements(array.async_array))
     assert array[:].tolist() == [2, 3, 2, 1]

@@ -24,6 +24,7 @@ import pytest
 import zarr
 from fsspec.compression import compr
 
+from tests.python.fsspec_operations import read_url, run_in_new_thread, write_url
 from tidepool import ConflictError, InvalidArgumentError
 
 TIMEOUT_SECONDS = 120
@@ -83,22 +84,42 @@ def test_queued_task_cannot_write_after_rollback(file_system, url, kind):
         rollback_event.set()
         with pytest.raises(InvalidArgumentError, match="rolled back"):
             get_result()
-        submit_task(file_system.pipe, f"{url}/a", b"later")()
+        submit_task(fsspec.filesystem("tidepool").pipe, f"{url}/a", b"later")()
     assert read_files(url) == [b"later", b"old"]
 
 
-def test_queue_consumer_writes_a_path_from_after_the_rollback(file_system, url):
-    paths = queue.SimpleQueue()
-    with open_pool("executor") as submit_task:
-        get_result = submit_task(lambda: file_system.pipe(paths.get(), b"new"))
+def test_instance_accepts_its_owner_and_new_transactions_after_rollback(file_system, url):
+    def write_in_transaction():
+        with file_system.transaction:
+            file_system.pipe(f"{url}/b", b"transaction")
+
+    with roll_back(file_system):
+        pass
+    with pytest.raises(InvalidArgumentError, match="rolled back: start a new transaction"):
+        run_in_new_thread(file_system.pipe, f"{url}/b", b"refused")
+    run_in_new_thread(write_in_transaction)
+    file_system.pipe(f"{url}/a", b"owner")
+    assert read_files(url) == [b"owner", b"transaction"]
+
+
+def test_owner_is_refused_after_another_threads_rollback(file_system, url):
+    def roll_back_transaction():
         with roll_back(file_system):
             pass
-        paths.put(f"{url}/a")
-        get_result()
-    assert read_files(url) == [b"new", b"old"]
+
+    roll_back_transaction()
+    run_in_new_thread(roll_back_transaction)
+    with pytest.raises(InvalidArgumentError, match="rolled back"):
+        file_system.pipe(f"{url}/a", b"queued by the other thread")
+    assert read_files(url) == [b"old", b"old"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a queue names no submitter")
+def test_owner_writes_after_another_thread_has_ended_its_transaction(file_system, url):
+    run_in_new_thread(file_system.start_transaction().complete, False)
+    write_url(f"{url}/a", b"later")
+    assert read_files(url) == [b"later", b"old"]
+
+
 def test_queue_consumer_cannot_write_after_rollback(file_system, url):
     paths, rollback_event = queue.SimpleQueue(), threading.Event()
 
@@ -161,19 +182,10 @@ def test_anyio_worker_writes_after_rollback(file_system, url):
     async def write_after_rollback():
         with roll_back(file_system):
             await anyio.to_thread.run_sync(int)
-        await anyio.to_thread.run_sync(file_system.pipe, f"{url}/a", b"later")
+        await anyio.to_thread.run_sync(write_url, f"{url}/a", b"later")
 
     asyncio.run(write_after_rollback())
     assert read_files(url) == [b"later", b"old"]
-
-
-def test_thread_target_needs_no_truth_value(file_system):
-    thread = threading.Timer(0, int)
-    thread._target = np.zeros(2)
-    with file_system.transaction:
-        thread.start()
-    thread.join()
-    assert thread.finished.is_set()
 
 
 def test_transaction_does_not_retain_deleted_variables(file_system, url):
@@ -329,6 +341,30 @@ def test_signal_handler_interrupts_a_zarr_assignment(file_system, url, set_handl
     with roll_back(file_system):
         zarr.open_array(f"{url}/periodic")[:] = 1
     assert (periodic[0], preempted[0]) == (0, 2)
+
+
+def test_thread_of_a_signal_handler_cannot_join_the_transaction(file_system, url, set_handler):
+    def save_files(_number, _frame):
+        with pytest.raises(InvalidArgumentError, match="in the handler's own thread"):
+            run_in_new_thread(file_system.pipe, f"{url}/a", b"refused")
+        run_in_new_thread(write_url, f"{url}/a", b"by URL")
+        file_system.pipe(f"{url}/b", b"handler")
+
+    set_handler(save_files)
+    with roll_back(file_system):
+        signal.raise_signal(signal.SIGUSR1)
+    assert read_files(url) == [b"by URL", b"handler"]
+
+
+def test_signal_handler_saves_the_file_of_the_interrupted_transaction(
+    file_system, url, set_handler
+):
+    assert read_url(f"{url}/a") == b"old"
+    set_handler(lambda _number, _frame: write_url(f"{url}/a", b"handler"))
+    with roll_back(file_system):
+        write_url(f"{url}/a", b"interrupted")
+        signal.raise_signal(signal.SIGUSR1)
+    assert read_files(url) == [b"handler", b"old"]
 
 
 def test_direct_call_of_a_signal_handler_joins_the_transaction(file_system, url, set_handler):

@@ -229,10 +229,11 @@ def test_default_rsync_reports_a_failed_copy(dataset, publish_objects, tmp_path)
     publish_objects({"model/a": b"concurrent"})
     with pytest.raises(tidepool.ConflictError, match="read it again"):
         rsync(str(tmp_path), url)
-    rsync(url, str(tmp_path))
     for content in (b"first", b"second"):
-        (tmp_path / "a").write_bytes(content)
-        rsync(str(tmp_path), url)
+        with fsspec.filesystem("tidepool").transaction:
+            read_url(f"{url}/a")
+            (tmp_path / "a").write_bytes(content)
+            rsync(str(tmp_path), url)
     assert read_url(f"{url}/a") == b"second"
 
 

@@ -200,7 +200,7 @@ def test_hand_offs_have_a_serial_order(cluster, dataset, tmp_path, seed):
         except tidepool.ConflictError:
             call.exit_code = CONFLICT
         except tidepool.InvalidArgumentError as error:
-            assert "use a new instance" in str(error)
+            assert "through one new instance" in str(error)
             call.exit_code = CONFLICT
 
     async def run_calls():
