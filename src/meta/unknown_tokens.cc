@@ -60,7 +60,7 @@ Task<Status> UnknownTokenIndex::AddRecords(std::vector<std::string> keys, Datase
   std::vector<VersionRecord> versions(keys.size());
   const auto read_record = [&](size_t key_index) -> Task<Status> {
     auto version = co_await ReadSourceRecord<VersionRecord>(context_.source, keys[key_index]);
-    if (version) versions[key_index] = *std::move(version);
+    if (version) versions[key_index] = *version;
     if (GetErrorCode(version) != ErrorCode::kMalformedData) co_return DiscardValue(version);
     LogWarning("ignoring a damaged version record", {{"error", version.error().message}});
     co_return {};
