@@ -1,4 +1,4 @@
-# A download through a restarted gateway mixes two contents (open)
+# A download through a restarted gateway mixes two contents
 
 - **Found by:** the model-run tester `connectors`.
 - **Symptom:** An open pyarrow file got half of a lost version 2 and half of a new version 2, by number and through `latest`.
@@ -13,4 +13,6 @@
   recovery is a guess, and breaks consecutive numbering after a plain loss of etcd. A state file for the gateway is lost with its disk.
   Refusing such ranges only for the versions published after a `recover` would exclude those clients from all of them, since
   [nothing bounds the count of lost numbers](bug-known-c2-restore-reuses-version-number.md), or the age of an open file.
-- **Test:** `test_source_restore.py::test_a_new_gateway_does_not_continue_the_download_of_a_lost_version`, expected to fail.
+- **Fixed:** A recovery now skips a large, random range of numbers, so the lost number gives 404. The version list's highest number
+  includes that range, so a range of `latest` gets 412 even if only one version is known. See [gateway-requests.md](gateway-requests.md).
+- **Test:** `test_source_restore.py::test_a_new_gateway_does_not_continue_the_download_of_a_lost_version`.

@@ -43,3 +43,13 @@ Amazon's: the first range has no condition, and got 412 on every dataset with a 
 The refusal concerns only listings whose `User-Agent` names that command, so no download is affected, and `cp --recursive` is its
 remedy. It shares the comparison of all versions with the unconditional range. The cost is a refused `sync` into an empty directory,
 for a dataset with a changed shard or a deleted version, and for every dataset after a recovery.
+
+## A restore: the numbers differ
+
+Since a recovery never reuses a number, the gateway no longer compares its open versions with the catalog each second, and no longer
+remembers replaced ones. New numbers alone were not enough: after a restore to version 1, that version looked like the only one, so a range
+of `latest` could continue the lost version 2. The version list's highest number therefore includes the skipped range.
+
+One comparison stays, because it needs no request: each version list closes the open versions whose content id differs. It keeps `latest`
+right if etcd and the source are restored together and nobody runs `recover`. A read by number can then get the lost content until
+the next such list or the pin's timeout, and ranges can mix both. The deleted guard covered that for a gateway that kept running.

@@ -76,9 +76,6 @@ class PageBuilder {
     const std::string segment = directory.substr(0, directory.size() - 1);
     const auto version = bucket_.OpenVersion(segment);
     if (!version) return HandleOpenError(directory, version.error());
-    if (query_.start_after.starts_with(directory)) {
-      if (S3Status status = bucket_.CheckNotReplaced(segment); !status) return status;
-    }
     const auto remove_directory = [&](const std::string& key) {
       return key.starts_with(directory) ? key.substr(directory.size()) : "";
     };

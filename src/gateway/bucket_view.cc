@@ -70,15 +70,6 @@ bool BucketView::IsInOpenVersion(std::string_view versioned_key) const {
          state_.versions.FindVersion(dataset_, *number, *leases_);
 }
 
-S3Status BucketView::CheckNotReplaced(std::string_view segment) const {
-  const auto number = ParseVersionNumber(segment);
-  if (!number || !state_.versions.IsReplaced(dataset_, *number)) return {};
-  return MakeS3Error(412, "PreconditionFailed",
-                     "{}@{} had other content before a restore of the source, and this request may "
-                     "continue a read of it: send If-Match, or restart the gateway and the read",
-                     dataset_, *number);
-}
-
 S3Result<Version> BucketView::OpenVersion(std::string_view segment) const {
   const auto number = ParseVersionNumber(segment);
   if (number == kLatestVersion) {
@@ -102,19 +93,12 @@ S3Result<ResolvedObject> BucketView::ResolveObject(std::string_view versioned_ke
     return MakeS3Error(404, "NoSuchKey", "key {:?} does not have the form VERSION/KEY",
                        versioned_key);
   }
-  const bool has_range = headers.Find("range").has_value();
+  if (ParseVersionNumber(segment) != kLatestVersion) return StatObject(OpenVersion(segment), key);
+  if (!headers.Find("range")) return StatNewestObject(key);
   const std::string_view etag_condition =
       headers.Find("if-match").value_or(headers.Find("if-range").value_or("*"));
-  const bool is_unconditional_range = has_range && etag_condition.contains('*');
-  if (ParseVersionNumber(segment) != kLatestVersion) {
-    auto object = StatObject(OpenVersion(segment), key);
-    if (!is_unconditional_range) return object;
-    return CheckNotReplaced(segment).and_then([&] { return std::move(object); });
-  }
-  if (!has_range || (is_unconditional_range && IsFirstRangeOfTransfer(headers)))
-    return StatNewestObject(key);
-  return is_unconditional_range ? ResolveUnconditionalRange(key)
-                                : ResolveConditionalRange(key, etag_condition);
+  if (!etag_condition.contains('*')) return ResolveConditionalRange(key, etag_condition);
+  return IsFirstRangeOfTransfer(headers) ? StatNewestObject(key) : ResolveUnconditionalRange(key);
 }
 
 std::optional<ResolvedObject> BucketView::TryResolveObject(std::string_view versioned_key) const {
@@ -123,7 +107,7 @@ std::optional<ResolvedObject> BucketView::TryResolveObject(std::string_view vers
   const auto version =
       number ? state_.versions.FindVersion(dataset_, *number, *leases_) : std::nullopt;
   auto object = version ? version->TryStat(key) : std::nullopt;
-  if (!object || !CheckNotReplaced(segment)) return std::nullopt;
+  if (!object) return std::nullopt;
   return ResolvedObject{*version, DescribeObject(*version, *std::move(object))};
 }
 
@@ -187,11 +171,11 @@ S3Result<ResolvedObject> BucketView::ResolveUnconditionalRange(const std::string
 Result<bool> BucketView::HasUniqueContent(std::span<const S3ObjectInfo> objects,
                                           const VersionHistory& history, SizeFilter filter) const {
   const uint64_t highest_number = history.highest_number;
+  // After a recovery, it includes the skipped numbers, which lost versions may have had.
   if (highest_number > kMaxComparedVersionCount) return false;
   // A deleted version may still be open, and each comparison with it would renew its lease.
   if (history.visible_versions.size() != highest_number) return false;
   for (uint64_t number = 1; number <= highest_number; ++number) {
-    if (state_.versions.IsReplaced(dataset_, number)) return false;
     const auto version = state_.versions.OpenVersion(dataset_, number, *leases_);
     if (GetErrorCode(version) == ErrorCode::kNotFound) return false;
     if (!version) return std::unexpected(version.error());

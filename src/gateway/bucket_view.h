@@ -37,10 +37,6 @@ class BucketView {
   // needs no metadata service. It never blocks.
   [[nodiscard]] bool IsInOpenVersion(std::string_view versioned_key) const;
 
-  // Fails with PreconditionFailed if the number in `segment` has recently had other content, so
-  // that a download or listing of that content cannot continue with the current one.
-  [[nodiscard]] S3Status CheckNotReplaced(std::string_view segment) const;
-
   // A request with a Range header may continue a download. Through "latest", it is therefore served
   // only if it names its content by an entity tag, if it is known to start a download, or if the
   // object is equal in all versions.
@@ -54,7 +50,7 @@ class BucketView {
 
   enum class SizeFilter : uint8_t { kAnySize, kEqualSize };
   // Returns whether it is proven that no version of `history` has had other content under the key
-  // of one of `objects`. Nothing is proven if a version is deleted, since its content is unknown.
+  // of one of `objects`. Nothing is proven if a version is deleted or may be lost.
   [[nodiscard]] Result<bool> HasUniqueContent(std::span<const S3ObjectInfo> objects,
                                               const VersionHistory& history,
                                               SizeFilter filter) const;

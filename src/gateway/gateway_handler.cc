@@ -98,15 +98,6 @@ class GatewayHandler {
     co_return co_await loop_.RunBlocking(std::move(call));
   }
 
-  Task<> ValidateOpenVersions(const std::string& dataset) {
-    VersionCache& versions = state_.versions;
-    std::ignore = co_await WithTimeout(loop_.clock(), VersionCache::kValidationTimeout,
-                                       CallOnWorker(/*needs_metadata=*/true, [&versions, dataset] {
-                                         return versions.ValidateVersions(dataset);
-                                       }));
-    versions.PostponeValidation(dataset);
-  }
-
   Task<S3Status> RunOperation(HttpExchange& exchange, const S3Request& request) {
     const bool is_location = request.key.empty() && request.target.query.contains("location");
     if (S3Status status = RejectSubresources(request.target); !status && !is_location) {
@@ -120,8 +111,6 @@ class GatewayHandler {
     if (const Status status = ValidateDatasetName(request.bucket); !status) {
       co_return MakeS3Error(400, "InvalidBucketName", "{}", status.error().message);
     }
-    if (state_.versions.IsValidationDue(request.bucket))
-      co_await ValidateOpenVersions(request.bucket);
     const BucketView bucket(state_, request.bucket);
     if (!request.key.empty()) co_return co_await GetObject(exchange, bucket, request);
     if (is_location) co_return co_await RespondIfExists(exchange, bucket, MakeLocationResponse());

@@ -3,15 +3,8 @@
 import contextlib
 import shutil
 import signal
-import time
 
-import pytest
-
-from tests.support.cluster import wait_until
 from tests.support.servers import run_server
-
-# Longer than the gateway serves an open version without comparing it with the catalog.
-VALIDATION_INTERVAL_S = 1.1
 
 
 @contextlib.contextmanager
@@ -32,59 +25,74 @@ def restore_source(cluster, backup_directory):
     cluster.run("recover")
 
 
-def test_a_running_gateway_serves_the_version_after_a_restore(start_cluster, tmp_path):
+def start_with_backup(start_cluster, backup_directory):
+    """Returns a cluster with two versions of "tokens". The backup has only the first."""
     cluster = start_cluster(host_count=1)
-    datasets = ["read-as-latest", "read-by-number"]
-    for dataset in datasets:
-        cluster.publish(dataset, {"key": b"one-one"})
-    cluster.stop()
-    shutil.copytree(cluster.processes["source"].directory / "data", tmp_path / "backup")
-    cluster.start()
-    with run_server("gateway", "--threads", 1, environment=cluster.environment) as gateway:
-        for dataset in datasets:
-            cluster.publish(dataset, {"key": b"old-old"})
-            lost = gateway.send_request("GET", f"/{dataset}/latest/key")
-            assert lost.body == b"old-old"
-        with keep_paused(gateway):
-            restore_source(cluster, tmp_path / "backup")
-            (number,) = {cluster.publish(dataset, {"key": b"new-new"}) for dataset in datasets}
-            time.sleep(VALIDATION_INTERVAL_S)
-
-        rest = {"Range": "bytes=3-"}
-        for path in ("/read-as-latest/latest/key", f"/read-by-number/{number}/key"):
-            condition = {"If-Match": lost.headers["ETag"]}
-            response = gateway.send_request("GET", path, rest | condition)
-            assert response.status == 412 or response.body == b"-old"
-            assert gateway.send_request("GET", path).body == b"new-new"
-            condition = {"If-Match": gateway.send_request("HEAD", path).headers["ETag"]}
-            assert gateway.send_request("GET", path, rest | condition).body == b"-new"
-        assert gateway.send_request("GET", "/read-as-latest/latest/key", rest).status == 412
-        response = gateway.send_request("GET", "/read-by-number/2/key", rest)
-        assert response.status != 206 or response.body == b"-old"
-
-
-@pytest.mark.parametrize(("version", "expected_status"), [("2", 404), ("latest", 412)])
-def test_a_new_gateway_does_not_continue_the_download_of_a_lost_version(
-    start_cluster, tmp_path, version, expected_status
-):
-    cluster = start_cluster(host_count=1)
-
-    def read_through_new_gateway(version, byte_range):
-        with run_server("gateway", "--threads", 1, environment=cluster.environment) as gateway:
-            headers = {"Range": f"bytes={byte_range}"}
-            return gateway.send_request("GET", f"/tokens/{version}/key", headers)
-
     cluster.publish("tokens", {"key": b"one-one"})
     cluster.stop()
-    shutil.copytree(cluster.processes["source"].directory / "data", tmp_path / "backup")
+    shutil.copytree(cluster.processes["source"].directory / "data", backup_directory)
     cluster.start()
     cluster.publish("tokens", {"key": b"old-old"})
-    assert read_through_new_gateway("2", "0-2").body == b"old"
-    restore_source(cluster, tmp_path / "backup")
+    return cluster
 
-    assert read_through_new_gateway(version, "3-").status == expected_status
-    cluster.publish("tokens", {"key": b"new-new"})
-    assert read_through_new_gateway(version, "3-").status == expected_status
+
+def test_a_running_gateway_does_not_mix_a_lost_version_with_its_successor(start_cluster, tmp_path):
+    cluster = start_with_backup(start_cluster, tmp_path / "backup")
+    with run_server("gateway", "--threads", 1, environment=cluster.environment) as gateway:
+        lost = gateway.send_request("GET", "/tokens/latest/key")
+        assert lost.body == b"old-old"
+        with keep_paused(gateway):
+            restore_source(cluster, tmp_path / "backup")
+            number = cluster.publish("tokens", {"key": b"new-new"})
+
+        for segment in ("latest", number):
+            assert gateway.send_request("GET", f"/tokens/{segment}/key").body == b"new-new"
+        rest = {"Range": "bytes=3-"}
+        assert gateway.send_request("GET", "/tokens/latest/key", rest).status == 412
+        lost_condition = {"If-Match": lost.headers["ETag"]}
+        path = f"/tokens/{number}/key"
+        assert gateway.send_request("GET", path, rest | lost_condition).status == 412
+        # The gateway still pins the lost version, whose bytes only a cache can have.
+        for segment, condition in [(2, {}), ("latest", lost_condition)]:
+            response = gateway.send_request("GET", f"/tokens/{segment}/key", rest | condition)
+            assert response.status == 500 or response.body == b"-old"
+
+
+def test_a_new_gateway_does_not_continue_the_download_of_a_lost_version(start_cluster, tmp_path):
+    cluster = start_with_backup(start_cluster, tmp_path / "backup")
+
+    def read_through_new_gateway(segment, byte_range):
+        with run_server("gateway", "--threads", 1, environment=cluster.environment) as gateway:
+            headers = {"Range": f"bytes={byte_range}"}
+            return gateway.send_request("GET", f"/tokens/{segment}/key", headers)
+
+    assert read_through_new_gateway(2, "0-2").body == b"old"
+    restore_source(cluster, tmp_path / "backup")
+    # The only version that the cluster knows is not the only one that a client may have read.
+    assert read_through_new_gateway("latest", "3-").status == 412
+    number = cluster.publish("tokens", {"key": b"new-new"})
+
+    assert read_through_new_gateway(2, "3-").status == 404
+    assert read_through_new_gateway("latest", "3-").status == 412
+    assert read_through_new_gateway(number, "3-").body == b"-new"
+
+
+def test_latest_follows_a_restore_of_every_disk_without_a_recovery(start_cluster, tmp_path):
+    cluster = start_cluster(host_count=1)
+    cluster.publish("tokens", {"key": b"one"})
+    cluster.stop()
+    shutil.copytree(cluster.directory, tmp_path / "backup", ignore=shutil.ignore_patterns("*.sock"))
+    cluster.start()
+    cluster.publish("tokens", {"key": b"old"})
+    with run_server("gateway", "--threads", 1, environment=cluster.environment) as gateway:
+        assert gateway.send_request("GET", "/tokens/latest/key").body == b"old"
+        with keep_paused(gateway):
+            cluster.stop()
+            shutil.rmtree(cluster.directory)
+            (tmp_path / "backup").rename(cluster.directory)
+            cluster.start()
+            assert cluster.publish("tokens", {"key": b"new"}) == 2
+        assert gateway.send_request("GET", "/tokens/latest/key").body == b"new"
 
 
 def test_an_open_version_is_readable_without_the_metadata_service(start_cluster, dataset):
@@ -96,9 +104,7 @@ def test_an_open_version_is_readable_without_the_metadata_service(start_cluster,
             for process in cluster.get_processes("meta"):
                 process.pause()
                 stack.callback(process.resume)
-            for _ in range(2):
-                time.sleep(VALIDATION_INTERVAL_S)
-                assert gateway.send_request("GET", f"/{dataset}/1/key").body == b"text"
+            assert gateway.send_request("GET", f"/{dataset}/1/key").body == b"text"
 
 
 def test_a_missing_blob_is_not_reported_as_a_missing_key(gateway, cluster, dataset):
