@@ -52,6 +52,12 @@ whole copy stayed readable, and the mark deleted every earlier version.
 
 A dataset that is written only file by file frees nothing until it is marked, and its records stay in etcd.
 
+## What remains
+
+A checkpoint completes its whole dataset, so it lets retention delete the last whole copy of another, unfinished save there. A log beside
+the checkpoints makes the same commits as that save, and sparing it would free no checkpoint. Keep the two in separate datasets.
+`test_checkpoint_keeps_the_whole_copy_of_another_save` is expected to fail.
+
 ## Tests
 
 `src/meta/retention_test.cc` and `tests/python/test_retention.py`.

@@ -158,3 +158,15 @@ def test_distributed_checkpoints_by_url_are_freed(file_system, client, dataset, 
     # A complete version still has the directory that is removed after it.
     assert steps == set(range(4 - retain_count, 5))
     assert client.collect_garbage().freed_bytes > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it completes the whole dataset")
+def test_checkpoint_keeps_the_whole_copy_of_another_save(
+    file_system, client, dataset, list_contents
+):
+    file_system.pipe({f"{dataset}/{key}": b"old" for key in "ab"})
+    client.set_retention(dataset, 1)
+    file_system.pipe(f"{dataset}/a", b"new")
+    with file_system.transaction:  # As Lightning does.
+        file_system.pipe(f"{dataset}/last.ckpt", b"state")
+    assert dict.fromkeys("ab", b"old") in list_contents()
