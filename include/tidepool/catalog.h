@@ -87,6 +87,9 @@ struct CollectionReport {
   // them.
   uint64_t held_version_count = 0;
   std::vector<std::string> awaited_hosts;
+  // The garbage that remains until Client::AdoptInheritedData.
+  uint64_t unadopted_version_count = 0;
+  uint64_t unadopted_bytes = 0;
 };
 
 struct RecoveryReport {
@@ -141,6 +144,8 @@ struct ClusterStatus {
   std::vector<std::string> problems;     // Each names a cause of failing requests, and its remedy.
   std::string unsupported_etcd_version;  // Empty if every member runs a supported release.
   RetentionBacklog retention_backlog;
+  std::string epoch_id;         // Changes with each recovery.
+  bool needs_adoption = false;  // Collection frees nothing from before the last recovery.
 };
 
 }  // namespace tidepool

@@ -115,6 +115,9 @@ class Client {
                                           std::string_view name) const;
   // The same for a path of ParseUnresolvedPath.
   [[nodiscard]] Result<PinInfo> CreatePin(const DatasetPath& path, std::string_view name) const;
+  // The same, but `version` may be deleted if it is from before a recovery and not yet collected.
+  [[nodiscard]] Result<PinInfo> PinDeletedVersion(std::string_view dataset, uint64_t version,
+                                                  std::string_view name) const;
   // Returns named pins and process pins, of every dataset if `dataset` is empty.
   [[nodiscard]] Result<std::vector<PinInfo>> ListPins(std::string_view dataset = {}) const;
   [[nodiscard]] Status ReleasePin(std::string_view dataset, std::string_view name) const;
@@ -148,6 +151,10 @@ class Client {
   // versions before it. Publishes them as a complete version, unless the latest version is one.
   [[nodiscard]] Result<VersionInfo> MarkComplete(std::string_view dataset) const;
   [[nodiscard]] Result<CollectionReport> CollectGarbage(bool is_dry_run = false) const;
+  // Lets collection free what was written before the recovery that began `epoch_id`, which is in
+  // ClusterStatus. Call it only if the restore of the source is finished, and no other cluster uses
+  // one of its endpoints. Gives kConflict if the source is known to be incomplete.
+  [[nodiscard]] Status AdoptInheritedData(std::string_view epoch_id) const;
   // Rebuilds the catalog from the records in the source tier. It refuses a source that is known to
   // lack records, unless `accepts_loss`.
   [[nodiscard]] Result<RecoveryReport> Recover(bool accepts_loss = false) const;

@@ -93,6 +93,9 @@ void BindAdministrationMethods(nb::class_<Client>& binding) {
   binding.def("collect_garbage", [](const Client& client, bool is_dry_run) {
     return ConvertRecord(CallBlocking([&] { return client.CollectGarbage(is_dry_run); }));
   });
+  binding.def("adopt_inherited_data", [](const Client& client, std::string_view epoch_id) {
+    CallBlocking([&] { return client.AdoptInheritedData(epoch_id); });
+  });
   binding.def("recover_catalog", [](const Client& client) {
     return ConvertRecord(CallBlocking([&] { return client.Recover(); }));
   });

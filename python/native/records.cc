@@ -75,7 +75,9 @@ nb::object ConvertRecord(const CollectionReport& report) {
   return GetRecordClass("CollectionReport")(
       "version_count"_a = report.version_count, "draft_count"_a = report.draft_count,
       "blob_count"_a = report.blob_count, "freed_bytes"_a = report.freed_bytes,
-      "held_version_count"_a = report.held_version_count, "awaited_hosts"_a = report.awaited_hosts);
+      "held_version_count"_a = report.held_version_count, "awaited_hosts"_a = report.awaited_hosts,
+      "unadopted_version_count"_a = report.unadopted_version_count,
+      "unadopted_bytes"_a = report.unadopted_bytes);
 }
 
 nb::object ConvertRecord(const RecoveryReport& report) {
@@ -94,7 +96,8 @@ nb::object ConvertRecord(const NodeInfo& node) {
 nb::object ConvertRecord(const ClusterStatus& status) {
   return GetRecordClass("ClusterStatus")(
       "cluster_id"_a = status.cluster_id, "source"_a = status.source,
-      "needs_recovery"_a = status.needs_recovery, "nodes"_a = ConvertRecords(status.nodes));
+      "needs_recovery"_a = status.needs_recovery, "epoch_id"_a = status.epoch_id,
+      "needs_adoption"_a = status.needs_adoption, "nodes"_a = ConvertRecords(status.nodes));
 }
 
 nb::object ConvertRecord(const ReadCounters& counters) {

@@ -186,6 +186,14 @@ class Client:
     def collect_garbage(self, *, dry_run: bool = False) -> records.CollectionReport:
         return self._native.collect_garbage(dry_run)
 
+    def adopt_inherited_data(self, epoch_id: str) -> None:
+        """Let collection free what was written before the recovery that began `epoch_id`.
+
+        `get_cluster_status` returns that id. Call this only if the restore of the source is
+        finished, and no other cluster uses one of its endpoints.
+        """
+        self._native.adopt_inherited_data(epoch_id)
+
     def recover_catalog(self) -> records.RecoveryReport:
         """Rebuild the catalog from the records in the source tier."""
         return self._native.recover_catalog()

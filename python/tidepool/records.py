@@ -100,6 +100,8 @@ class CollectionReport:
     freed_bytes: int
     held_version_count: int  # Deleted versions that a pin, a draft or an awaited host holds.
     awaited_hosts: list[str]
+    unadopted_version_count: int  # This and the bytes remain until `adopt_inherited_data`.
+    unadopted_bytes: int
 
 
 @dataclass(frozen=True)
@@ -126,6 +128,8 @@ class ClusterStatus:
     source: str
     needs_recovery: bool  # The catalog does not match the source tier.
     nodes: list[NodeInfo]
+    epoch_id: str  # Changes with each recovery.
+    needs_adoption: bool  # Collection frees nothing from before the last recovery.
 
 
 @dataclass(frozen=True)

@@ -11,6 +11,7 @@ inline constexpr const char* kVersionGroup = "VERSIONS";
 inline constexpr const char* kClusterGroup = "CLUSTER";
 inline constexpr const char* kServerGroup = "SERVERS";
 
+void AddCollectionCommand(CLI::App& app);  // gc, which AddLifecycleCommands adds
 void AddDoctorCommand(CLI::App& app);
 void AddDraftCommands(CLI::App& app);
 void AddGatewayCommand(CLI::App& app);

@@ -1,6 +1,5 @@
 #include <charconv>
 
-#include "base/units.h"
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/json.h"
@@ -50,40 +49,6 @@ Status RunRetention(const CommandContext& context, const std::string& dataset,
 Status RunMarkComplete(const CommandContext& context, const std::string& dataset) {
   return context.client.MarkComplete(dataset).transform([&](const VersionInfo& version) {
     PrintResult(context.is_json, version, std::format("{} is complete", FormatVersion(version)));
-  });
-}
-
-std::string DescribeHeldVersions(const CollectionReport& report) {
-  if (report.held_version_count == 0) return {};
-  const std::string count = FormatCount(report.held_version_count, "deleted version");
-  if (report.awaited_hosts.empty())
-    return std::format("\nKept {} for pins and open drafts; see 'tidepool pin list'", count);
-  return std::format(
-      "\nKept {}, waiting for {::?} to report their pins. If a host has no reader, run 'tidepool "
-      "pin release --awaited --host NAME'",
-      count, report.awaited_hosts);
-}
-
-std::string_view DescribeKeptBlobs(const CollectionReport& report) {
-  if (report.blob_count == 0 || report.freed_bytes > 0) return "";
-  return " (the bucket keeps deleted blobs as noncurrent versions)";
-}
-
-Status RunCollection(const CommandContext& context, bool is_dry_run) {
-  return context.client.CollectGarbage(is_dry_run).transform([&](const CollectionReport& report) {
-    PrintResult(context.is_json,
-                {{"is_dry_run", is_dry_run},
-                 {"version_count", report.version_count},
-                 {"draft_count", report.draft_count},
-                 {"blob_count", report.blob_count},
-                 {"freed_bytes", report.freed_bytes},
-                 {"held_version_count", report.held_version_count},
-                 {"awaited_hosts", report.awaited_hosts}},
-                std::format("{} {} in {}, from {} and {}{}{}", is_dry_run ? "Would free" : "Freed",
-                            FormatSize(report.freed_bytes), FormatCount(report.blob_count, "blob"),
-                            FormatCount(report.version_count, "deleted version"),
-                            FormatCount(report.draft_count, "abandoned draft"),
-                            DescribeKeptBlobs(report), DescribeHeldVersions(report)));
   });
 }
 
@@ -143,15 +108,6 @@ void AddMarkCompleteCommand(CLI::App& app) {
           "retention may delete the earlier versions. Do not run it during a save or after a\n"
           "failed one.\n\n"
           "Example:\n  tidepool mark-complete arrays");
-}
-
-void AddCollectionCommand(CLI::App& app) {
-  auto is_dry_run = std::make_shared<bool>();
-  CLI::App& command = AddClientCommand(
-      app, "gc", "Free the bytes of deleted versions and abandoned drafts",
-      [is_dry_run](const CommandContext& context) { return RunCollection(context, *is_dry_run); });
-  command.add_flag("--dry-run", *is_dry_run, "Report what would be freed, and change nothing");
-  command.group(kVersionGroup)->footer("The metadata service also collects in the background.");
 }
 
 void AddRecoverCommand(CLI::App& app) {

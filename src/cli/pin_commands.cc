@@ -14,12 +14,19 @@ struct PinArguments {
   bool only_stale = false;
   bool only_awaited = false;
   bool is_forced = false;
+  bool allows_deleted = false;
 };
 
 Status CreatePin(const CommandContext& context, const PinArguments& arguments) {
   return ParseVersionArgument(arguments.path)
-      .and_then(
-          [&](const DatasetPath& path) { return context.client.CreatePin(path, arguments.name); })
+      .and_then([&](const DatasetPath& path) -> Result<PinInfo> {
+        if (!arguments.allows_deleted) return context.client.CreatePin(path, arguments.name);
+        if (path.version == kLatestVersion) {
+          return MakeError(ErrorCode::kInvalidArgument,
+                           "--deleted requires a version number, such as {}@1", path.dataset);
+        }
+        return context.client.PinDeletedVersion(path.dataset, path.version, arguments.name);
+      })
       .transform([&](const PinInfo& pin) {
         PrintResult(context.is_json, pin,
                     std::format("Pinned {}@{} as {}", pin.dataset, pin.version, pin.name));
@@ -112,6 +119,8 @@ void AddPinCommands(CLI::App& app) {
       AddClientCommand(pin, "create", "Create a named pin", bind_arguments(CreatePin));
   create.add_option("VERSION", arguments->path, "DATASET[@VERSION]")->required();
   create.add_option("NAME,--name", arguments->name, "The pin's name, such as a job id")->required();
+  create.add_flag("--deleted", arguments->allows_deleted,
+                  "Accept a deleted, uncollected version from before a recovery");
 
   CLI::App& list =
       AddClientCommand(pin, "list", "List named and process pins", bind_arguments(ListPins));

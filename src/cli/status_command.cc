@@ -62,6 +62,11 @@ void PrintStatus(const ClusterStatus& status) {
         status.awaited_hosts);
   }
   PrintRetentionBacklog(status.retention_backlog);
+  if (status.needs_adoption) {
+    PrintLine(
+        "Garbage:  whatever was written before the last recovery is kept until 'tidepool gc "
+        "--adopt'\n          'tidepool gc --dry-run' shows its size");
+  }
   for (const NodeInfo& node : status.nodes) {
     if (!node.problem.empty())
       PrintLine("Problem:  {}: {}", EscapeText(node.name), EscapeText(node.problem));
@@ -78,6 +83,7 @@ Status RunStatus(const CommandContext& context) {
     PrintJson({{"cluster_id", status->cluster_id},
                {"source", status->source},
                {"needs_recovery", status->needs_recovery},
+               {"needs_adoption", status->needs_adoption},
                {"awaited_hosts", status->awaited_hosts},
                {"problems", status->problems},
                {"unsupported_etcd_version", status->unsupported_etcd_version},

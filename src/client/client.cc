@@ -113,6 +113,11 @@ Result<PinInfo> Client::CreatePin(const DatasetPath& path, std::string_view name
   return CallMeta(*impl_, &MetaClient::CreatePin, path.dataset, path.version, name, path.draft);
 }
 
+Result<PinInfo> Client::PinDeletedVersion(std::string_view dataset, uint64_t version,
+                                          std::string_view name) const {
+  return CallMeta(*impl_, &MetaClient::PinDeletedVersion, dataset, version, name);
+}
+
 Result<std::vector<PinInfo>> Client::ListPins(std::string_view dataset) const {
   return CallMeta(*impl_, &MetaClient::ListPins, dataset);
 }
@@ -151,6 +156,10 @@ Status Client::SetRetention(std::string_view dataset, uint64_t retain_count) con
 
 Result<CollectionReport> Client::CollectGarbage(bool is_dry_run) const {
   return CallMeta(*impl_, &MetaClient::CollectGarbage, is_dry_run);
+}
+
+Status Client::AdoptInheritedData(std::string_view epoch_id) const {
+  return CallMeta(*impl_, &MetaClient::AdoptInheritedData, epoch_id);
 }
 
 Result<RecoveryReport> Client::Recover(bool accepts_loss) const {

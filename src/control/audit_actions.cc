@@ -27,6 +27,7 @@ constexpr auto kActions = std::to_array<MethodAction>({
     {kDeleteVersion.GetId(), "delete"},
     {kSetRetention.GetId(), "set_retention"},
     {kCollectGarbage.GetId(), "gc"},
+    {kAdoptInheritedData.GetId(), "adopt"},
     {kRecoverCatalog.GetId(), "recover"},
     {kPrepareHostRelease.GetId(), "release_host"},
     {kReleaseHost.GetId(), "release_host"},

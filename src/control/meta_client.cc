@@ -460,6 +460,17 @@ Task<Result<PinInfo>> MetaClient::CreatePin(std::string dataset, uint64_t versio
   co_return (co_await FindOrCreatePin(std::move(request), use_node)).transform(DecodePin);
 }
 
+Task<Result<PinInfo>> MetaClient::PinDeletedVersion(std::string dataset, uint64_t version,
+                                                    std::string name) {
+  wire::NamedPinRequestT request{.dataset = std::move(dataset),
+                                 .name = std::move(name),
+                                 .id = GenerateId(runtime_.random()),
+                                 .version = version,
+                                 .allows_deleted = true};
+  bool use_node = false;
+  co_return (co_await FindOrCreatePin(std::move(request), use_node)).transform(DecodePin);
+}
+
 Task<Status> MetaClient::ReleasePin(std::string dataset, std::string name) {
   co_return DiscardValue(
       co_await ReleaseVersionPin(std::move(dataset), kLatestVersion, std::move(name)));
@@ -643,8 +654,19 @@ Task<Status> MetaClient::SetRetention(std::string dataset, uint64_t retain_count
 Task<Result<CollectionReport>> MetaClient::CollectGarbage(bool is_dry_run) {
   const auto reply = co_await service_->Call(kCollectGarbage, {.is_dry_run = is_dry_run});
   if (!reply) co_return std::unexpected(reply.error());
-  co_return CollectionReport{reply->version_count, reply->draft_count,        reply->blob_count,
-                             reply->freed_bytes,   reply->held_version_count, reply->awaited_hosts};
+  co_return CollectionReport{reply->version_count,
+                             reply->draft_count,
+                             reply->blob_count,
+                             reply->freed_bytes,
+                             reply->held_version_count,
+                             reply->awaited_hosts,
+                             reply->unadopted_version_count,
+                             reply->unadopted_bytes};
+}
+
+Task<Status> MetaClient::AdoptInheritedData(std::string epoch_id) {
+  const wire::AdoptRequestT request{.epoch_id = std::move(epoch_id)};
+  co_return DiscardValue(co_await service_->Call(kAdoptInheritedData, request));
 }
 
 Task<Result<RecoveryReport>> MetaClient::Recover(bool accepts_loss) {
@@ -752,7 +774,9 @@ Task<Result<ClusterStatus>> MetaClient::GetClusterStatus() {
       .problems = reply->problems,
       .unsupported_etcd_version = reply->unsupported_etcd_version,
       .retention_backlog = {reply->waiting_dataset_count,
-                            DecodeAll(reply->waiting_datasets, DecodeWaitingDataset)}};
+                            DecodeAll(reply->waiting_datasets, DecodeWaitingDataset)},
+      .epoch_id = reply->epoch_id,
+      .needs_adoption = reply->needs_adoption};
 }
 
 }  // namespace tidepool

@@ -92,6 +92,8 @@ class MetaClient {
   // Returns an existing pin of that name, unless it contradicts an explicit `version` or `draft`.
   Task<Result<PinInfo>> CreatePin(std::string dataset, uint64_t version, std::string name,
                                   std::string draft = {});
+  // See Client::PinDeletedVersion.
+  Task<Result<PinInfo>> PinDeletedVersion(std::string dataset, uint64_t version, std::string name);
   // Releases the pin with that PinInfo::name. Only its owner and administrators may.
   Task<Status> ReleasePin(std::string dataset, std::string name);
   // The same, but only if the pin holds `version`, unless that is kLatestVersion.
@@ -127,6 +129,7 @@ class MetaClient {
   Task<Status> SetRetention(std::string dataset, uint64_t retain_count);
 
   Task<Result<CollectionReport>> CollectGarbage(bool is_dry_run);
+  Task<Status> AdoptInheritedData(std::string epoch_id);
   Task<Result<RecoveryReport>> Recover(bool accepts_loss = false);
   // If `host` is in ClusterStatus::awaited_hosts, removes it from there and keeps the pins that
   // its live processes have registered again. Otherwise releases the process pins of `host`,

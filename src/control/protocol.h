@@ -97,6 +97,8 @@ inline constexpr ControlMethod<wire::RetentionRequestT, wire::EmptyT> kSetRetent
     19, kPublisherRoles};
 inline constexpr ControlMethod<wire::CollectRequestT, wire::CollectReplyT> kCollectGarbage{
     20, kAdminRoles, CallDuration::kUnbounded};
+inline constexpr ControlMethod<wire::AdoptRequestT, wire::EmptyT> kAdoptInheritedData{
+    61, kAdminRoles, CallDuration::kUnbounded};
 inline constexpr ControlMethod<wire::RecoverRequestT, wire::RecoverReplyT> kRecoverCatalog{
     21, kAdminRoles, CallDuration::kUnbounded};
 // Returns the request for kReleaseHost, which names what it releases so that a late duplicate

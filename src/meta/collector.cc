@@ -11,12 +11,14 @@
 #include "meta/collection_precondition.h"
 #include "meta/draft_service.h"
 #include "meta/process_pin_service.h"
+#include "meta/record_index.h"
 #include "meta/source_records.h"
 
 namespace tidepool {
 namespace {
 
 constexpr size_t kDeleteConcurrency = 16;
+constexpr int kMaxProposalCount = 3;
 
 bool MayHaveGarbage(const DatasetState& state) {
   const auto is_deleted = [](const VersionRecord& version) {
@@ -88,9 +90,11 @@ std::vector<std::string> GetIds(const std::set<std::string>& attempts) {
 
 }  // namespace
 
-Collector::Plan::Plan(DatasetStatePtr snapshot) : state(std::move(snapshot)) {
+Collector::Plan::Plan(DatasetStatePtr snapshot, const Ownership& epoch_ownership)
+    : state(std::move(snapshot)), ownership(&epoch_ownership) {
   for (const VersionRecord& version : state->GetRecords<VersionRecord>()) {
-    if (version.state == VersionState::kCollecting) versions.insert(version.number);
+    if (version.state != VersionState::kCollecting) continue;
+    (ownership->OwnsVersion(version) ? versions : unadopted_versions).insert(version.number);
   }
   for (const DraftRecord& draft : state->GetRecords<DraftRecord>()) {
     if (draft.state == DraftState::kAborted) attempts.insert(draft.attempt);
@@ -99,6 +103,9 @@ Collector::Plan::Plan(DatasetStatePtr snapshot) : state(std::move(snapshot)) {
 
 Task<Result<wire::CollectReplyT>> Collector::Collect(CollectionMode mode) {
   const Permit lock = co_await lock_.Acquire();
+  // One collection uses one ownership, because it decides which manifests are marked.
+  const Result<Ownership> ownership = co_await ReadOwnership(context_.catalog, context_.epoch());
+  if (!ownership) co_return std::unexpected(ownership.error());
   const auto states = co_await context_.datasets.ReadAllStates();
   if (!states) co_return std::unexpected(states.error());
   Result<std::set<std::string>> datasets_to_sweep;
@@ -123,8 +130,8 @@ Task<Result<wire::CollectReplyT>> Collector::Collect(CollectionMode mode) {
   std::vector<std::string> collected_datasets;
   for (const std::string& dataset : datasets) {
     const uint64_t version_count = report.version_count;
-    const Status status =
-        co_await CollectDataset(dataset, mode, datasets_to_sweep->contains(dataset), report);
+    const Status status = co_await CollectDataset(
+        dataset, mode, datasets_to_sweep->contains(dataset), *ownership, report);
     if (result && !status)
       result = AddContext(status.error(), std::format("cannot collect dataset '{}'", dataset));
     if (report.version_count != version_count) collected_datasets.push_back(dataset);
@@ -139,14 +146,26 @@ Task<Result<wire::CollectReplyT>> Collector::Collect(CollectionMode mode) {
 }
 
 Task<Status> Collector::CollectDataset(std::string dataset, CollectionMode mode, bool needs_sweep,
-                                       wire::CollectReplyT& report) {
-  const Result<DatasetStatePtr> current = co_await context_.datasets.ReadState(dataset);
-  if (!current) co_return std::unexpected(current.error());
-  const DatasetStatePtr& state = *current;
-  Result<Plan> plan = co_await ProposePlan(state, report);
+                                       const Ownership& ownership, wire::CollectReplyT& report) {
+  Result<Plan> plan = co_await ProposeCurrentPlan(dataset, mode, ownership, report);
   if (!plan) co_return std::unexpected(plan.error());
+  const DatasetStatePtr state = plan->state;
+  const auto report_kept_versions = [&] {
+    report.unadopted_version_count += plan->unadopted_versions.size();
+    for (const VersionRecord& version : state->GetRecords<VersionRecord>()) {
+      // The committed plan omits a version if a pin or a restart of etcd followed the proposal.
+      const VersionRecord* current = plan->state->FindVersion(version.number);
+      if (version.state == VersionState::kDeleted && current != nullptr &&
+          current->state == VersionState::kDeleted && !plan->versions.contains(version.number) &&
+          !plan->unadopted_versions.contains(version.number))
+        ++report.held_version_count;
+    }
+  };
   needs_sweep |= state->head.unswept_version != 0;
-  if (!needs_sweep && plan->versions.empty() && plan->attempts.empty()) co_return {};
+  if (!needs_sweep && plan->versions.empty() && plan->attempts.empty()) {
+    report_kept_versions();
+    co_return {};
+  }
   if (Status status = co_await context_.verifier.CompareDataset(state->name); !status)
     co_return status;
   if (Status status = co_await CheckCollectionIsSafe(context_, *state, plan->versions); !status)
@@ -155,6 +174,7 @@ Task<Status> Collector::CollectDataset(std::string dataset, CollectionMode mode,
   if (!plan) co_return std::unexpected(plan.error());
 
   if (Status status = co_await DeleteGarbage(*plan, mode, report); !status) co_return status;
+  report_kept_versions();
   report.version_count += plan->versions.size();
   report.draft_count += plan->attempts.size();
   if (mode == CollectionMode::kDryRun) co_return {};
@@ -163,9 +183,23 @@ Task<Status> Collector::CollectDataset(std::string dataset, CollectionMode mode,
   co_return plan->postponement;
 }
 
-Task<Result<Collector::Plan>> Collector::ProposePlan(DatasetStatePtr state,
+Task<Result<Collector::Plan>> Collector::ProposeCurrentPlan(std::string dataset,
+                                                            CollectionMode mode,
+                                                            const Ownership& ownership,
+                                                            wire::CollectReplyT& report) {
+  for (int proposal_count = 1;; ++proposal_count) {
+    const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(dataset);
+    if (!state) co_return std::unexpected(state.error());
+    Result<Plan> plan = co_await ProposePlan(Plan(*state, ownership), mode, report);
+    if (!plan || proposal_count == kMaxProposalCount ||
+        (*state)->generation >= context_.catalog.latest_generation())
+      co_return plan;
+  }
+}
+
+Task<Result<Collector::Plan>> Collector::ProposePlan(Plan plan, CollectionMode mode,
                                                      wire::CollectReplyT& report) {
-  Plan plan(state);
+  const DatasetStatePtr state = plan.state;
   for (const DraftRecord& draft : state->GetRecords<DraftRecord>()) {
     const Result<bool> is_abandoned = co_await IsAbandoned(state->name, draft);
     if (!is_abandoned) co_return std::unexpected(is_abandoned.error());
@@ -174,14 +208,16 @@ Task<Result<Collector::Plan>> Collector::ProposePlan(DatasetStatePtr state,
   std::set<uint64_t> candidates;
   for (const VersionRecord& version : state->GetRecords<VersionRecord>()) {
     if (version.state != VersionState::kDeleted) continue;
-    ++report.held_version_count;
+    if (mode == CollectionMode::kBackground && !plan.ownership->OwnsVersion(version)) continue;
     if (!IsHeldByRecord(*state, version.number)) candidates.insert(version.number);
   }
   if (candidates.empty()) co_return plan;
   if (const Status status = co_await RemovePinnedVersions(*state, candidates, report); !status)
     co_return std::unexpected(status.error());
-  report.held_version_count -= candidates.size();
-  plan.versions.merge(candidates);
+  for (const uint64_t number : candidates) {
+    const bool is_owned = plan.ownership->OwnsVersion(*state->FindVersion(number));
+    (is_owned ? plan.versions : plan.unadopted_versions).insert(number);
+  }
   co_return plan;
 }
 
@@ -248,6 +284,7 @@ Task<Result<Collector::Plan>> Collector::CommitPlan(const Plan& proposal) {
   };
   const auto start_collecting = [&](DatasetTransaction& transaction, const VersionRecord& version) {
     if (version.state == VersionState::kDeleted && !WasPinnedSince(*proposal.state, version) &&
+        !IsHeldByRecord(transaction.state(), version.number) &&
         transaction.state().generation == proposal.state->generation) {
       transaction.SetRecordState(version, VersionState::kCollecting);
     }
@@ -263,9 +300,11 @@ Task<Result<Collector::Plan>> Collector::CommitPlan(const Plan& proposal) {
 
   const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(dataset);
   if (!state) co_return std::unexpected(state.error());
-  Plan plan(*state);
+  Plan plan(*state, *proposal.ownership);
+  plan.unadopted_versions = proposal.unadopted_versions;
   // Neither a recovery nor a rollback may bring back a version or a draft whose blobs are gone.
   status = co_await WritePlanRecords(plan);
+  if (status) status = co_await IndexPlanRecords(plan);
   if (!status) co_return std::unexpected(status.error());
   if (plan.postponement) status = co_await context_.records.RollForward(dataset);
   // The pending changes may need the space that the sweep frees.
@@ -273,6 +312,17 @@ Task<Result<Collector::Plan>> Collector::CommitPlan(const Plan& proposal) {
   plan.needs_stamp = !plan.versions.empty() && context_.config.source.CountEndpoints() > 1;
   if (status) status = co_await WritePlanStamp(plan);
   co_return status.transform([&] { return std::move(plan); });
+}
+
+Task<Status> Collector::IndexPlanRecords(const Plan& plan) {
+  if (plan.versions.empty()) co_return {};
+  std::vector<RecordPath> paths;
+  paths.reserve(plan.versions.size());
+  for (const uint64_t number : plan.versions)
+    paths.push_back(GetRecordPath(plan.state->name, *plan.state->FindVersion(number)));
+  // After this, every recovery has the records, and none offers those versions for a pin.
+  if (Status status = co_await context_.catalog.VerifyEpochIsCurrent(); !status) co_return status;
+  co_return co_await IndexUnlessFull(context_.source, context_.epoch(), paths);
 }
 
 Task<Status> Collector::WritePlanStamp(Plan& plan) {
@@ -342,6 +392,9 @@ Task<Status> Collector::DeleteGarbage(const Plan& plan, CollectionMode mode,
   }
   for (bool has_pass = true; status && has_pass; has_pass = marks.StartNextPass()) {
     status = co_await MarkBlobs(plan, marks);
+    if (status && mode != CollectionMode::kBackground)
+      status = co_await MarkUnadoptedBlobs(plan, marks);
+    marks.FinishMarking();
     if (status) status = co_await SweepBlobs(plan, /*only_attempt=*/"", marks, mode, report);
   }
   co_return status;
@@ -351,6 +404,8 @@ Task<Status> Collector::MarkBlobs(const Plan& plan, MarkSet& marks) {
   ManifestWalker walker(context_.MakeBoundedPageLoader(), std::bind_front(&MarkSet::Mark, &marks));
   for (const VersionRecord& version : plan.state->GetRecords<VersionRecord>()) {
     if (version.IsTombstone() || plan.versions.contains(version.number)) continue;
+    // Before the adoption, no blob that an inherited version references is owned.
+    if (!plan.ownership->OwnsVersion(version)) continue;
     const Status status = co_await walker.Walk(DecodeBase64(version.manifest_root_base64));
     if (status) continue;
     // Incomplete marks never sweep, but a retry succeeds if another collector removed the version.
@@ -363,7 +418,18 @@ Task<Status> Collector::MarkBlobs(const Plan& plan, MarkSet& marks) {
     }
     co_return AddContext(status.error(), std::format("manifest of version {}", version.number));
   }
-  marks.FinishMarking();
+  co_return {};
+}
+
+Task<Status> Collector::MarkUnadoptedBlobs(const Plan& plan, MarkSet& marks) {
+  ManifestWalker walker(context_.MakeBoundedPageLoader(), std::bind_front(&MarkSet::Mark, &marks));
+  for (const VersionRecord& version : plan.state->GetRecords<VersionRecord>()) {
+    if (version.IsTombstone() || plan.ownership->OwnsVersion(version) ||
+        plan.unadopted_versions.contains(version.number))
+      continue;
+    const Status status = co_await walker.Walk(DecodeBase64(version.manifest_root_base64));
+    if (!status && status.error().IsRetryable()) co_return status;
+  }
   co_return {};
 }
 
@@ -377,8 +443,13 @@ Task<Status> Collector::SweepBlobs(const Plan& plan, std::string only_attempt, c
     const bool is_open =
         draft != nullptr && !draft->IsTombstone() && !plan.attempts.contains(attempt);
     return is_open || HasBegunSince(*plan.state, current, epoch_number, attempt) ||
-           !IsBlobName(blob.key) || !attempt.ends_with(context_.epoch().attempt_suffix) ||
-           !marks.IsGarbage(blob.key);
+           !IsBlobName(blob.key) || !marks.IsGarbage(blob.key);
+  };
+  const auto report_if_unowned = [&](const SourceObject& blob) {
+    const std::string_view attempt = GetBlobAttempt(blob.key);
+    if (plan.ownership->OwnsAttempt(attempt)) return false;
+    if (plan.ownership->CanAdopt(attempt)) report.unadopted_bytes += blob.size;
+    return true;
   };
   const auto sweep_page = [&](std::vector<SourceObject> page) -> Task<Status> {
     const Result<DatasetStatePtr> current = co_await context_.datasets.ReadState(plan.state->name);
@@ -387,6 +458,7 @@ Task<Status> Collector::SweepBlobs(const Plan& plan, std::string only_attempt, c
     if ((*current)->generation != plan.state->generation)
       co_return MakeError(ErrorCode::kUnavailable, "etcd restarted or failed during the sweep");
     std::erase_if(page, std::bind_front(is_retained, std::cref(**current)));
+    std::erase_if(page, report_if_unowned);
     if (page.empty()) co_return {};
     // The listing may have come from another disk.
     if (Status status = co_await context_.stamps.CheckSource(); !status) co_return status;

@@ -7,6 +7,7 @@
 
 #include "control/control_generated.h"
 #include "meta/mark_set.h"
+#include "meta/ownership.h"
 #include "meta/pin_rounds.h"
 #include "meta/service_context.h"
 #include "meta/sweep_filter.h"
@@ -27,7 +28,7 @@ enum class CollectionMode : uint8_t {
 // kCollecting in a transaction that finds it unpinned, and can never be pinned afterwards. An
 // attempt that is not open never opens again. A future version references only blobs of its own
 // attempt and of a base that was marked. A collector may therefore pause for any time, and several
-// may run at once.
+// may run at once. It frees only what its epoch owns: see ownership.h.
 class Collector {
  public:
   Collector(ServiceContext& context, PinRounds& rounds) : context_(context), rounds_(rounds) {}
@@ -41,10 +42,12 @@ class Collector {
   // What one collection of one dataset removes.
   struct Plan {
     // Starts with the versions and attempts whose removal is already decided.
-    explicit Plan(DatasetStatePtr snapshot);
+    Plan(DatasetStatePtr snapshot, const Ownership& epoch_ownership);
 
     DatasetStatePtr state;
+    const Ownership* ownership;
     std::set<uint64_t> versions;
+    std::set<uint64_t> unadopted_versions;  // Only the missing adoption keeps them.
     std::set<std::string> attempts;
     Status postponement;  // kStorageFull if a full source leaves a part to the next collection.
     bool needs_stamp = false;
@@ -57,8 +60,12 @@ class Collector {
 
   // Without `needs_sweep`, it sweeps only if a background collection would.
   Task<Status> CollectDataset(std::string dataset, CollectionMode mode, bool needs_sweep,
-                              wire::CollectReplyT& report);
-  Task<Result<Plan>> ProposePlan(DatasetStatePtr state, wire::CollectReplyT& report);
+                              const Ownership& ownership, wire::CollectReplyT& report);
+  // Repeats ProposePlan if etcd has restarted during it, because CommitPlan would then omit every
+  // version.
+  Task<Result<Plan>> ProposeCurrentPlan(std::string dataset, CollectionMode mode,
+                                        const Ownership& ownership, wire::CollectReplyT& report);
+  Task<Result<Plan>> ProposePlan(Plan plan, CollectionMode mode, wire::CollectReplyT& report);
   // Removes the versions that have a process pin, or may have one that the catalog lost.
   Task<Status> RemovePinnedVersions(const DatasetState& state, std::set<uint64_t>& versions,
                                     wire::CollectReplyT& report);
@@ -67,11 +74,15 @@ class Collector {
   Task<Result<Plan>> CommitPlan(const Plan& proposal);
   // If the source is full, it reduces `plan` to the versions and attempts that got their records.
   Task<Status> WritePlanRecords(Plan& plan);
+  // A recovery that lacks the records of the collection then still knows that the blobs are gone.
+  Task<Status> IndexPlanRecords(const Plan& plan);
   // The stamp shows a recovery that an old first endpoint has versions whose blobs are gone. If the
   // source is full, it succeeds and leaves `plan.needs_stamp` set for a call after the sweep.
   Task<Status> WritePlanStamp(Plan& plan);
   Task<Status> DeleteGarbage(const Plan& plan, CollectionMode mode, wire::CollectReplyT& report);
   Task<Status> MarkBlobs(const Plan& plan, MarkSet& marks);
+  // Only the report of unadopted bytes needs these marks, so an unreadable manifest is no error.
+  Task<Status> MarkUnadoptedBlobs(const Plan& plan, MarkSet& marks);
   Task<Status> SweepBlobs(const Plan& plan, std::string only_attempt, const MarkSet& marks,
                           CollectionMode mode, wire::CollectReplyT& report);
   Task<Status> PredictFreedBytes(const std::vector<SourceObject>& blobs,

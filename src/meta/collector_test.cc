@@ -30,9 +30,10 @@ TEST_F(CollectorTest, DryRunPredictsTheCollectionAndChangesNothing) {
   const std::vector<std::string> blobs = ListBlobs();
   const CollectionReport predicted = Require(client.CollectGarbage(/*is_dry_run=*/true));
   EXPECT_EQ(ListBlobs(), blobs);
-  EXPECT_THAT(predicted, testing::FieldsAre(1, 1, blobs.size(), testing::Gt(0), 0, IsEmpty()));
+  EXPECT_THAT(predicted,
+              testing::FieldsAre(1, 1, blobs.size(), testing::Gt(0), 0, IsEmpty(), 0, 0));
   EXPECT_THAT(Collect(),
-              testing::FieldsAre(1, 1, blobs.size(), predicted.freed_bytes, 0, IsEmpty()));
+              testing::FieldsAre(1, 1, blobs.size(), predicted.freed_bytes, 0, IsEmpty(), 0, 0));
   EXPECT_THAT(ListBlobs(), IsEmpty());
 }
 
@@ -199,6 +200,32 @@ TEST(CollectorRaceTest, CollectionResumesAfterACrashAtEveryStep) {
       break;
     EXPECT_THAT(cluster.ListBlobs(), IsEmpty()) << "step " << step;
   }
+}
+
+TEST(CollectorRaceTest, RestartOfEtcdAtAnyStepLeavesNoDeletedVersionUnreported) {
+  for (size_t step = 0;; ++step) {
+    TestCluster cluster;
+    cluster.Delete(cluster.Publish("a"));
+    const auto report = cluster.InterleaveAtStep(step, cluster.first.CollectGarbage(false),
+                                                 [&] { cluster.etcd.Restart(cluster.etcd.data); });
+    if (!report) break;
+    ASSERT_THAT(*report, IsOk()) << step;
+    EXPECT_EQ((*report)->held_version_count, cluster.ListBlobs().empty() ? 0 : 1) << step;
+  }
+}
+
+TEST_F(CollectorTest, RestartOfEtcdDuringThePinRoundPostponesNoVersion) {
+  Host& host = AddHost("host");
+  Delete(Publish("a"));
+  simulator.RunFor(5s);
+  host.process.SetPaused(true);
+  etcd.Restart(etcd.data);
+  const auto report = Start(first.CollectGarbage(false));
+  simulator.RunFor(500ms);
+  ASSERT_FALSE(report->has_value());
+  etcd.Restart(etcd.data);
+  host.process.SetPaused(false);
+  EXPECT_EQ(Await(report).value().version_count, 1);
 }
 
 TEST_F(CollectorTest, FreesASourceThatHasNoSpaceForAnotherRecord) {

@@ -1,7 +1,5 @@
 // A source with several endpoints, of which the first holds the control records.
 
-#include <gtest/gtest-spi.h>
-
 #include "base/checksum.h"
 #include "meta/catalog_keys.h"
 #include "meta/epoch_services.h"
@@ -311,6 +309,7 @@ TEST_F(ControlEndpointTest, CopyDoesNotCollectAfterAnEarlierReleaseHasStampedIts
   Require(other.Recover());
 
   for (int count = 0; count < 2; ++count) {
+    Adopt(other);
     EXPECT_THAT(Run(other.CollectGarbage(false)), IsOk());
     const uint64_t sequence = Require(FindLastStampSequence(*source, 1, epoch_id)) + 2;
     const std::string stamp = std::format("{}/{}-0", epoch_id, FormatSequenceNumber(sequence));
@@ -323,7 +322,6 @@ TEST_F(ControlEndpointTest, CopyDoesNotCollectAfterAnEarlierReleaseHasStampedIts
   }
 }
 
-// Expected to fail: see "Known issues" in README.md.
 TEST_F(ControlEndpointTest, CopyFreesNoBlobOfAnIdleClusterOfAnEarlierRelease) {
   StopMetas();
   RemoveEndpointRosters();
@@ -331,9 +329,8 @@ TEST_F(ControlEndpointTest, CopyFreesNoBlobOfAnIdleClusterOfAnEarlierRelease) {
   MetaClient& other = StartOtherCluster(CopyFirstEndpoint());
   Require(other.Recover());
   for (const uint64_t version : {3, 4}) Require(other.DeleteVersion(kDataset, version));
-  Require(other.CollectGarbage(false));
-  const size_t freed_count = blob_count - ListBlobs().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(freed_count, 0), "freed_count");
+  EXPECT_EQ(Require(other.CollectGarbage(false)).unadopted_version_count, 3);
+  EXPECT_EQ(ListBlobs().size(), blob_count);
 }
 
 TEST_F(ControlEndpointTest, RecoveryReplacesTheCorruptRosterOfAnyEndpoint) {
@@ -362,7 +359,7 @@ TEST_P(LostEndpointTest, BackupOfALostEndpointCanBeRestoredAfterTheRecovery) {
   simulator.RunFor(2s);
   for (const auto& [key, content] : backup)
     std::ignore = Run(store.Put(key, {content}, {.if_absent = true}));
-  EXPECT_THAT(Run(second.CollectGarbage(false)), IsOk());
+  Collect();
   ExpectWholeCatalog();
   EXPECT_EQ(Publish("e"), GetFirstVersion());
 }

@@ -108,6 +108,7 @@ bool HasChanges(const CommitInputs& inputs) {
 struct CommitVersions {
   const VersionRecord* newest = nullptr;
   const VersionRecord* expected = nullptr;
+  const VersionRecord* parent = nullptr;
   bool is_independent = false;  // The commit uses neither of them.
   bool is_parent_partial = false;
   bool is_checkpoint = false;  // The new version is one. A rollback inherits that.
@@ -131,6 +132,7 @@ CommitVersions SelectVersions(const DatasetState& state, const DraftRecord& draf
   }
   return {.newest = newest,
           .expected = expected,
+          .parent = parent,
           .is_independent = !inputs.parent && inputs.unchanged_patterns.empty(),
           .is_parent_partial = parent != nullptr && parent->is_partial,
           .is_checkpoint = draft.is_checkpoint ||
@@ -342,6 +344,7 @@ Task<Result<DraftService::FinishedWriters>> DraftService::ReadWriters(const std:
 Task<Result<MergedManifest>> DraftService::BuildManifest(const std::string& dataset,
                                                          const DraftRecord& draft,
                                                          const CommitInputs& inputs,
+                                                         const Status& parent_audit,
                                                          uint64_t& used_blob_count) {
   const std::vector<WriterFragment>& fragments = inputs.fragments;
   const std::optional<ManifestRoot> base_root = inputs.parent == "" ? std::nullopt : inputs.parent;
@@ -370,8 +373,9 @@ Task<Result<MergedManifest>> DraftService::BuildManifest(const std::string& data
       })};
   Status status = co_await ForEachConcurrently(tasks.size(), tasks.size(),
                                                [&](size_t index) { return tasks[index](); });
-  // A rollback must not replace an intact version with a damaged one.
-  if (status && base_root && base_root != inputs.newest)
+  // A rollback must not replace an intact version with a damaged one. A commit on an unreadable
+  // version must remove or overwrite the unreadable objects.
+  if (status && base_root && (base_root != inputs.newest || !parent_audit))
     status = co_await audit.AddManifest(loader, manifest->root);
   // The stamp precedes the audit, so a disk that passes the audit is replaced only by one that
   // fails every later check. It also names an empty or old disk as the cause of a missing blob.
@@ -383,6 +387,7 @@ Task<Result<MergedManifest>> DraftService::BuildManifest(const std::string& data
   if (status) status = co_await audit.CheckBlobsExist(context_.source);
   if (status) co_return manifest;
   if (status.error().code != ErrorCode::kNotFound) co_return std::unexpected(status.error());
+  if (!parent_audit) co_return std::unexpected(parent_audit.error());
   co_return MakeError(ErrorCode::kConflict,
                       "cannot commit: the cluster's source lacks data of draft '{}', so a writer "
                       "has used another source or the data was removed: {}",
@@ -446,9 +451,14 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
 
   const CommitVersions versions = SelectVersions(state, **draft, request, *inputs);
 
+  Status parent_audit;
+  if (versions.parent != nullptr && context_.auditor.NeedsAudit(state, *versions.parent))
+    parent_audit = co_await context_.auditor.AuditVersion(request.dataset, versions.parent->number);
+  if (!parent_audit && parent_audit.error().IsRetryable())
+    co_return std::unexpected(parent_audit.error());
   uint64_t used_blob_count = 0;
   const Result<MergedManifest> manifest =
-      co_await BuildManifest(request.dataset, **draft, *inputs, used_blob_count);
+      co_await BuildManifest(request.dataset, **draft, *inputs, parent_audit, used_blob_count);
   Status valid = DiscardValue(manifest);
   if (valid)
     valid = co_await ValidateManifest(context_.MakeBoundedPageLoader(), **draft, versions, *inputs,
@@ -482,6 +492,9 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
           MakeReservation(state, request.attempt, context_.runtime.clock().Now() - start);
       return false;
     }
+    // The open draft would hold its unreadable base after the deletion, which stops collection.
+    if (!manifest && !parent_audit)
+      return RefuseInvalidCommit(transaction, **open_draft, request, manifest.error());
     if (!manifest) return RefuseRequest(transaction, **open_draft, request, manifest.error());
     const Status status = valid.and_then([&] {
       return CheckSuccessorsAreRetained(current, request, *inputs, context_.epoch().number);

@@ -79,7 +79,8 @@ class DraftService {
   // Merges the fragments, and checks that the source which readers use holds all their blobs.
   // It sets `used_blob_count` to the number of the writers' uploads that they reference.
   Task<Result<MergedManifest>> BuildManifest(const std::string& dataset, const DraftRecord& draft,
-                                             const CommitInputs& inputs, uint64_t& used_blob_count);
+                                             const CommitInputs& inputs, const Status& parent_audit,
+                                             uint64_t& used_blob_count);
   // Repeats TryCreateVersion, and waits while another commit has a reservation.
   Task<Status> CreateVersion(const wire::CommitRequestT& request, const Permissions& permissions);
   // Makes the manifest durable, and then assigns the version number if the draft is still open, or

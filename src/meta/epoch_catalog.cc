@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "format/blob_name.h"
 #include "meta/catalog_keys.h"
+#include "meta/ownership.h"
 #include "meta/record_index.h"
 #include "meta/record_migration.h"
 #include "meta/source_records.h"
@@ -13,8 +14,6 @@
 
 namespace tidepool {
 namespace {
-
-constexpr size_t kAttemptSuffixLength = 6;
 
 // Only a cluster's first endpoint has epochs, so the others are recognized by their content.
 Task<Status> CheckSourceIsUnused(SourceStore& source) {
@@ -80,8 +79,7 @@ Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, Cat
       co_return MakeError(ErrorCode::kConflict, "the catalog is empty and the source is not");
     if (const Status status = co_await CheckSourceIsUnused(source); !status)
       co_return std::unexpected(status.error());
-    EpochRecord initial{.cluster_id = GenerateId(random)};
-    initial.attempt_suffix = MakeAttemptSuffix(initial.cluster_id);
+    const EpochRecord initial{.cluster_id = GenerateId(random)};
     const Result<EpochRecord> epoch = co_await MakeNextEpoch(catalog, initial, random);
     if (!epoch) co_return std::unexpected(epoch.error());
     co_return ClusterRecord{ClusterState::kActivating, *epoch};
@@ -111,10 +109,6 @@ Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, Cat
 
 }  // namespace
 
-std::string MakeAttemptSuffix(const std::string& cluster_id) {
-  return cluster_id.substr(0, kAttemptSuffixLength);
-}
-
 Task<Result<EpochRecord>> MakeNextEpoch(CatalogClient& catalog, EpochRecord previous,
                                         Random& random) {
   const Result<Revision> unlogged_count = co_await catalog.CountUnloggedRevisions();
@@ -122,8 +116,9 @@ Task<Result<EpochRecord>> MakeNextEpoch(CatalogClient& catalog, EpochRecord prev
   // Writes in progress lower the count, which must not make an earlier restore look like a new one.
   const Revision baseline =
       *unlogged_count == 0 ? 0 : std::max(*unlogged_count, previous.unlogged_revision_count);
-  co_return EpochRecord{previous.cluster_id, previous.number + 1, GenerateId(random), baseline,
-                        previous.attempt_suffix};
+  const std::string id = GenerateId(random);
+  co_return EpochRecord{previous.cluster_id, previous.number + 1, id, baseline,
+                        id.substr(0, kAttemptSuffixLength)};
 }
 
 std::string GetRecoveryMarkerPath(const EpochRecord& epoch) {

@@ -19,9 +19,6 @@ inline constexpr std::string_view kOldSourceMessage =
     "the source's first endpoint is an old disk or a copy that lacks acknowledged changes: attach "
     "the current disk. Only if that is lost, `tidepool recover` accepts the loss of those changes";
 
-// Returns EpochRecord::attempt_suffix for a new cluster.
-std::string MakeAttemptSuffix(const std::string& cluster_id);
-
 Task<Result<EpochRecord>> MakeNextEpoch(CatalogClient& catalog, EpochRecord previous,
                                         Random& random);
 

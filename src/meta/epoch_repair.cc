@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "meta/catalog_keys.h"
-#include "meta/epoch_catalog.h"
+#include "meta/ownership.h"
 #include "meta/record_index.h"
 #include "meta/record_verification.h"
 #include "source/source_identity.h"
@@ -70,19 +70,6 @@ Status CheckHasNoNewRecord(const EpochRecord& epoch, const std::vector<RecordPat
   return {};
 }
 
-// Only the attempt ids show whether an earlier release has created the cluster without a suffix.
-Task<Result<std::string>> FindAttemptSuffix(SourceStore& source, const EpochRecord& epoch,
-                                            const std::vector<RecordPath>& paths) {
-  const std::string suffix = MakeAttemptSuffix(epoch.cluster_id);
-  for (const RecordPath& path : paths) {
-    if (path.kind != VersionRecord::kKind) continue;
-    const auto version = co_await ReadSourceRecord<VersionRecord>(source, path.Format(epoch));
-    if (!version) co_return std::unexpected(version.error());
-    if (!version->attempt.empty()) co_return version->attempt.ends_with(suffix) ? suffix : "";
-  }
-  co_return suffix;
-}
-
 // Returns the cluster id, number and id of the epoch after `previous`, if the index names only one.
 Task<Result<std::optional<EpochRecord>>> FindSuccessor(SourceStore& source,
                                                        const EpochRecord& previous) {
@@ -124,9 +111,7 @@ Task<Status> RestoreLostEpochRecord(Catalog& catalog, SourceStore& source) {
   if (known.id == epoch.id) {
     epoch = known;
   } else {
-    const Result<std::string> suffix = co_await FindAttemptSuffix(source, epoch, *paths);
-    if (!suffix) co_return DiscardValue(suffix);
-    epoch.attempt_suffix = *suffix;
+    epoch.attempt_suffix = epoch.id.substr(0, kAttemptSuffixLength);
   }
   co_return DiscardValue(co_await CreateSourceRecord(source, GetEpochPath(epoch.number), epoch));
 }

@@ -17,6 +17,7 @@ constexpr Duration kSourceCheckInterval = 5s;
 constexpr Duration kRoundCheckInterval = 5s;
 constexpr Duration kFreezeInterval = 1s;
 constexpr Duration kRollForwardInterval = 5s;
+constexpr Duration kAuditRetryInterval = 5s;
 constexpr Duration kSpaceCheckInterval = 1s;
 // A longer backfill continues in the background.
 constexpr Duration kStartupBackfillTimeout = 2s;
@@ -99,6 +100,10 @@ Task<Status> EpochServices::Start() {
                                [this] { return EraseOldTombstones(); }));
   tasks_.Spawn(RunPeriodically("etcd maintenance", kSpaceCheckInterval,
                                [this] { return context.space.MaintainSpace(); }));
+  if (context.epoch().IsRecovered()) {
+    tasks_.Spawn(RunPeriodically("version audit", kAuditRetryInterval,
+                                 [this] { return context.auditor.AuditAllDatasets(); }));
+  }
   if (context.config.gc_interval > 0s) {
     tasks_.Spawn(RunPeriodically("collection", context.config.gc_interval,
                                  [this] { return CollectInBackground(); }));

@@ -8,6 +8,7 @@
 #include "control/cluster_identity.h"
 #include "http/monitoring.h"
 #include "io/event_loop.h"
+#include "meta/adoption.h"
 #include "meta/epoch_repair.h"
 #include "meta/epoch_services.h"
 #include "meta/recovery.h"
@@ -205,6 +206,7 @@ void MetaService::RegisterMethods() {
   RegisterEpochMethod(kSetRetention, &Services::versions, &VersionService::SetRetention,
                       Durability::kSource);
   RegisterEpochMethod(kCollectGarbage, std::identity(), &Services::CollectGarbage);
+  RegisterEpochMethod(kAdoptInheritedData, &Services::context, AdoptInheritedData);
   RegisterClusterMethod(kGetClusterStatus, [this](const wire::EmptyT&, const PeerIdentity&) {
     return GetClusterStatus();
   });
@@ -288,6 +290,11 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
   // Another metadata node may have listed a node, which then reports that it is ready.
   if (Status refreshed = co_await services->membership.Refresh(); !refreshed)
     co_return std::unexpected(refreshed.error());
+  const Result<Ownership> ownership =
+      co_await ReadOwnership(services->context.catalog, services->context.epoch());
+  if (!ownership) co_return std::unexpected(ownership.error());
+  status.needs_adoption = ownership->NeedsAdoption();
+  status.epoch_id = services->context.epoch().id;
   status.cluster_id = services->context.epoch().cluster_id;
   status.awaited_hosts = services->context.roster.current().ListAwaitedHosts();
   if (const Status space = services->context.space.CheckSpaceForDraft(); !space)

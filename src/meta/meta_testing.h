@@ -239,7 +239,22 @@ class TestCluster {
   }
 
   std::vector<PinInfo> ListPins() { return Require(second.ListPins({})); }
-  CollectionReport Collect() { return Require(second.CollectGarbage(/*is_dry_run=*/false)); }
+
+  void Adopt(MetaClient& administrator) {
+    Require(administrator.AdoptInheritedData(Require(administrator.GetClusterStatus()).epoch_id));
+  }
+
+  CollectionReport CollectWithoutAdoption() {
+    return Require(second.CollectGarbage(/*is_dry_run=*/false));
+  }
+
+  // It first adopts what a recovery has inherited, so that only pins and marks protect a blob.
+  CollectionReport Collect() {
+    const auto epoch = Run(ReadCurrentEpoch(*source)).value_or(std::nullopt);
+    if (epoch && epoch->IsRecovered()) Adopt(second);
+    return CollectWithoutAdoption();
+  }
+
   void Delete(uint64_t version) { Require(second.DeleteVersion(kDataset, version)); }
 
   Simulator simulator;

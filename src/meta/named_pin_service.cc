@@ -5,6 +5,7 @@
 
 #include "control/protocol.h"
 #include "meta/grants.h"
+#include "meta/ownership.h"
 #include "meta/process_pin_service.h"
 #include "meta/version_service.h"
 #include "tidepool/dataset_path.h"
@@ -47,8 +48,14 @@ Status ValidateRequest(const wire::NamedPinRequestT& request) {
 }
 
 Result<const VersionRecord*> FindRequestedVersion(const DatasetState& state,
-                                                  const wire::NamedPinRequestT& request) {
+                                                  const wire::NamedPinRequestT& request,
+                                                  const EpochRecord& epoch) {
   Result<const VersionRecord*> version = state.ResolveVersion(request.version, request.draft);
+  const VersionRecord* deleted =
+      request.allows_deleted ? state.FindVersion(request.version) : nullptr;
+  if (deleted != nullptr && deleted->state == VersionState::kDeleted &&
+      IsInherited(epoch, *deleted))
+    version = deleted;
   if (version && !request.content_id.empty() && request.content_id != GetContentId(**version)) {
     return MakeError(ErrorCode::kConflict,
                      "version {} of dataset '{}' has the content id {}, not {:.64}",
@@ -59,7 +66,7 @@ Result<const VersionRecord*> FindRequestedVersion(const DatasetState& state,
 
 Result<wire::PinListT> FindOrCreatePin(DatasetTransaction& transaction,
                                        const wire::NamedPinRequestT& request,
-                                       const CatalogSpace& space) {
+                                       const ServiceContext& context) {
   const DatasetState& state = transaction.state();
   const auto* existing = state.FindRecord<NamedPinRecord>(request.id);
   if (existing == nullptr) existing = state.FindNamedPin(request.name);
@@ -68,7 +75,8 @@ Result<wire::PinListT> FindOrCreatePin(DatasetTransaction& transaction,
       return wire::PinListT{.pins = {EncodeNamedPin(state, *existing)}};
     });
   }
-  const Result<const VersionRecord*> version = FindRequestedVersion(state, request);
+  const Result<const VersionRecord*> version =
+      FindRequestedVersion(state, request, context.epoch());
   if (!version && state.CheckExists() && request.release_count == state.head.release_count) {
     // A duplicate may find a version later. Only the repetition, with an outdated count, fails.
     ++transaction.MutateHead().release_count;
@@ -77,7 +85,7 @@ Result<wire::PinListT> FindOrCreatePin(DatasetTransaction& transaction,
   if (!version) return std::unexpected(version.error());
   if (request.release_count != state.head.release_count)
     return wire::PinListT{.release_count = state.head.release_count};
-  if (const Status has_space = space.CheckSpaceForNamedPin(); !has_space)
+  if (const Status has_space = context.space.CheckSpaceForNamedPin(); !has_space)
     return std::unexpected(has_space.error());
   const auto pin_count =
       std::ranges::count(state.GetRecords<NamedPinRecord>(), false, &NamedPinRecord::IsTombstone);
@@ -136,7 +144,7 @@ Task<Result<wire::PinListT>> NamedPinService::CreatePin(wire::NamedPinRequestT r
   if (request.owner.empty() || !peer.roles.Contains(Role::kNode)) request.owner = peer.name;
   Result<wire::PinListT> reply = co_await context_.datasets.UpdateRecords(
       request.dataset, 1, [&](DatasetTransaction& transaction) {
-        return FindOrCreatePin(transaction, request, context_.space);
+        return FindOrCreatePin(transaction, request, context_);
       });
   const bool reveals_pin =
       reply ? !reply->pins.empty() : reply.error().code == ErrorCode::kConflict;

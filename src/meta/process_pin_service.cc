@@ -97,7 +97,8 @@ void PutGroup(DatasetTransaction& transaction, wire::PinGroupT group,
 }
 
 Result<wire::VersionT> CreatePins(DatasetTransaction& transaction, const wire::PinGroupT& group,
-                                  bool has_lost_parent, const ServiceContext& context) {
+                                  bool has_lost_parent, const ServiceContext& context,
+                                  uint64_t& unaudited_number) {
   // A retry gets the version of the first attempt, even if `latest` has moved.
   const Result<wire::PinGroupT> existing =
       DecodeGroup(transaction.GetValue(GetPinGroupKey(group.dataset, group.id)));
@@ -105,6 +106,13 @@ Result<wire::VersionT> CreatePins(DatasetTransaction& transaction, const wire::P
       existing ? FindPinnedVersion(transaction.state(), existing->version)
                : SelectVersion(transaction, group, has_lost_parent);
   if (!version) return std::unexpected(version.error());
+  // An existing pin opens what remains of a damaged version.
+  const bool has_pin = existing || !group.named_pin.empty() || !group.parent_pin.empty();
+  if (!has_pin && context.epoch().has_accepted_loss &&
+      context.auditor.NeedsAudit(transaction.state(), **version)) {
+    unaudited_number = (*version)->number;
+    return MakeError(ErrorCode::kUnavailable, "version {} needs an audit", unaudited_number);
+  }
   wire::VersionT plan = EncodeVersion(group.dataset, **version);
   plan.manifest_root = DecodeBase64((*version)->manifest_root_base64);
   plan.source = context.SerializeLocation((*version)->stamp);
@@ -229,12 +237,18 @@ Task<Result<wire::VersionT>> ProcessPinService::PinVersion(const wire::PinGroupT
   if (parent) keys.push_back(GetPinGroupKey(group.dataset, parent->group_id));
   // A node removes the duplicates of its own groups.
   if (group.is_direct) keys.push_back(GetFenceOfGroup(group.id));
-  const auto create_pins =
-      std::bind_back(CreatePins, std::cref(group), has_lost_parent, std::cref(context_));
-  Task<Result<wire::VersionT>> update =
-      !parent ? context_.datasets.InsertKeys(group.dataset, keys, create_pins)
-              : context_.datasets.UpdateKeys(group.dataset, keys, create_pins);
-  co_return co_await update;
+  while (true) {
+    uint64_t unaudited_number = 0;
+    const auto create_pins = std::bind_back(CreatePins, std::cref(group), has_lost_parent,
+                                            std::cref(context_), std::ref(unaudited_number));
+    Task<Result<wire::VersionT>> update =
+        !parent ? context_.datasets.InsertKeys(group.dataset, keys, create_pins)
+                : context_.datasets.UpdateKeys(group.dataset, keys, create_pins);
+    Result<wire::VersionT> plan = co_await update;
+    if (plan || unaudited_number == 0) co_return plan;
+    const Status audited = co_await context_.auditor.AuditVersion(group.dataset, unaudited_number);
+    if (!audited) co_return std::unexpected(audited.error());
+  }
 }
 
 Task<Status> ProcessPinService::ReleasePins(wire::ReleaseRequestT request,

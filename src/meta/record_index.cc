@@ -74,6 +74,12 @@ Task<Status> AddIndexEntries(SourceStore& source, const EpochRecord& epoch,
   });
 }
 
+Task<Status> IndexUnlessFull(SourceStore& source, const EpochRecord& epoch,
+                             std::span<const RecordPath> paths) {
+  const Status status = co_await AddIndexEntries(source, epoch, paths);
+  co_return GetErrorCode(status) == ErrorCode::kStorageFull ? Status() : status;
+}
+
 Task<Result<bool>> IsEpochIndexed(SourceStore& source, const EpochRecord& epoch) {
   const Result<bool> has_marker = co_await HasObject(source, GetIndexMarkerPath(epoch));
   if (!has_marker.value_or(false)) co_return has_marker;

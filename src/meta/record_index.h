@@ -20,6 +20,10 @@ namespace tidepool {
 Task<Status> AddIndexEntries(SourceStore& source, const EpochRecord& epoch,
                              std::span<const RecordPath> paths);
 
+// The same, but a full source is no error: the index must not prevent the deletions that empty it.
+Task<Status> IndexUnlessFull(SourceStore& source, const EpochRecord& epoch,
+                             std::span<const RecordPath> paths);
+
 Task<Result<bool>> IsEpochIndexed(SourceStore& source, const EpochRecord& epoch);
 
 // Indexes the records that a recovery or an earlier release has written, and rewrites those without

@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/log.h"
 #include "meta/draft_service.h"
 #include "source/source_identity.h"
 
@@ -33,14 +34,34 @@ std::optional<RetentionRecord> FindCatalogCopy(const DatasetState& state, const 
   return retention;
 }
 
+// A damaged version or pin is inherited, so it frees nothing.
+template <typename Record>
+Record MakeHarmless(Record record, const RecordPath& /*path*/) {
+  return record;
+}
+
+// A damaged count would also delete the versions that follow the recovery.
+template <>
+RetentionRecord MakeHarmless(RetentionRecord retention, const RecordPath& path) {
+  LogWarning(
+      "a retention record has no checksum and no copy in the catalog, so it becomes "
+      "`--keep all`; if it is the dataset's newest, run `tidepool retention` again",
+      {{"dataset", path.dataset}, {"retain_count", retention.retain_count}});
+  retention.retain_count = 0;
+  return retention;
+}
+
 template <typename Record>
 Result<VerifiedRecord> VerifyRecord(std::string_view json, const RecordPath& path,
                                     const DatasetState* state) {
   Result<Record> record = DecodeSourceRecord<Record>(json);
   if (!record) return std::unexpected(record.error());
   const bool has_checksum = HasRecordChecksum(json);
-  if (!has_checksum && state != nullptr)
-    record = FindCatalogCopy<Record>(*state, path).value_or(*record);
+  if (!has_checksum) {
+    const std::optional<Record> copy =
+        state == nullptr ? std::nullopt : FindCatalogCopy<Record>(*state, path);
+    record = copy ? *copy : MakeHarmless(*record, path);
+  }
   if (GetRecordPath(path.dataset, *record) == path) return VerifiedRecord{*record, has_checksum};
   return MakeError(ErrorCode::kMalformedData,
                    "the record does not match its path: restore it from a backup");

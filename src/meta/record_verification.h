@@ -25,7 +25,8 @@ Task<Result<std::vector<RecordPath>>> ListRecoveredPaths(SourceStore& source,
                                                          const EpochRecord& epoch);
 
 // Fails with kMalformedData if the record is damaged. Damage to a record without a checksum may be
-// undetectable, so the copy in `state` replaces it. `state` is of the catalog of `epoch`, or null.
+// undetectable, so the copy in `state` replaces it, and without one a retention keeps all versions.
+// `state` is of the catalog of `epoch`, or null.
 Task<Result<VerifiedRecord>> ReadVerifiedRecord(SourceStore& source, const EpochRecord& epoch,
                                                 const RecordPath& path, DatasetStatePtr state);
 Task<Status> WriteDatasetRecord(SourceStore& source, std::string path, const DatasetRecord& record);

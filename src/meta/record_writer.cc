@@ -81,13 +81,6 @@ Task<Status> CreateDatasetRecord(SourceStore& source, EpochCatalog& catalog, std
   co_return co_await catalog.MarkOutdated(std::format("{} is from another request", path));
 }
 
-// The index must not prevent the deletions that empty a full source.
-Task<Status> IndexUnlessFull(SourceStore& source, const EpochRecord& epoch,
-                             std::span<const RecordPath> paths) {
-  const Status status = co_await AddIndexEntries(source, epoch, paths);
-  co_return GetErrorCode(status) == ErrorCode::kStorageFull ? Status() : status;
-}
-
 }  // namespace
 
 void ApplyRetention(DatasetTransaction& transaction, bool counts_pending_commits) {

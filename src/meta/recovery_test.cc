@@ -295,6 +295,7 @@ TEST_F(TwoClusterTest, PausedClusterStopsServingAndKeepsItsPinsAfterATakeover) {
   const ReadPlan plan = Require(reader.Open({kDataset}));
   for (MetaNode& node : metas) node.process.SetPaused(true);
   Require(other_client.Recover());
+  Adopt(other_client);
   Require(other_client.DeleteVersion(kDataset, 1));
   EXPECT_THAT(Require(other_client.CollectGarbage(false)).awaited_hosts, ElementsAre("host"));
   EXPECT_TRUE(IsIntact(plan.manifest_root));

@@ -38,9 +38,11 @@ RequestGuard::Description RequestGuard::DescribeRequest(const wire::PinGroupT& r
 }
 
 RequestGuard::Description RequestGuard::DescribeRequest(const wire::NamedPinRequestT& request) {
-  return {.access = Access::kRead,
+  // Only who may delete a version may undo that.
+  return {.access = request.allows_deleted ? Access::kAdminister : Access::kRead,
           .dataset = request.dataset,
           .target = "pin " + request.name,
+          .is_audited = request.allows_deleted,
           .client_name = request.owner,
           .is_client_admin = request.is_owner_admin};
 }
@@ -108,6 +110,10 @@ RequestGuard::Description RequestGuard::DescribeRequest(const wire::RetentionReq
 
 RequestGuard::Description RequestGuard::DescribeRequest(const wire::CollectRequestT& request) {
   return {.is_audited = !request.is_dry_run};
+}
+
+RequestGuard::Description RequestGuard::DescribeRequest(const wire::AdoptRequestT& request) {
+  return {.target = "epoch " + request.epoch_id, .is_audited = true};
 }
 
 RequestGuard::Description RequestGuard::DescribeRequest(const wire::HostRequestT& request) {

@@ -56,6 +56,7 @@ class RequestGuard {
   static Description DescribeRequest(const wire::DeleteRequestT& request);
   static Description DescribeRequest(const wire::RetentionRequestT& request);
   static Description DescribeRequest(const wire::CollectRequestT& request);
+  static Description DescribeRequest(const wire::AdoptRequestT& request);
   static Description DescribeRequest(const wire::HostRequestT& request);
   template <typename Request>
   static Description DescribeRequest(const Request& /*request*/) {

@@ -10,6 +10,7 @@
 #include "meta/record_writer.h"
 #include "meta/source_lease.h"
 #include "meta/source_probe.h"
+#include "meta/version_auditor.h"
 #include "source/manifest_io.h"
 
 namespace tidepool {
@@ -32,6 +33,7 @@ struct ServiceContext {
   DatasetStore datasets{runtime.clock(), catalog, cache, &verifier};
   RecordWriter records{catalog, datasets, source, stamps};
   SourceProbe source_probe{runtime.clock(), config.source, source};
+  VersionAuditor auditor{*this};
 
   [[nodiscard]] const EpochRecord& epoch() const { return catalog.epoch(); }
   [[nodiscard]] uint64_t round_id() const { return roster.current().header.round_id; }

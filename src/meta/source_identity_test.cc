@@ -721,6 +721,8 @@ TEST(SourceIdentityRaceTest, DiskThatReturnsDuringARecoveryKeepsItsVersions) {
     const auto attach_current_disk = [&] { std::swap(disk, other_disk); };
     if (!cluster.InterleaveAtStep(step, cluster.first.Recover(), attach_current_disk)) break;
     cluster.simulator.RunFor(15s);
+    const auto status = cluster.Run(cluster.second.GetClusterStatus());
+    if (status) std::ignore = cluster.Run(cluster.second.AdoptInheritedData(status->epoch_id));
     std::ignore = cluster.Run(cluster.second.CollectGarbage(false));
     ASSERT_EQ(cluster.ListBlobs(), blobs);
 

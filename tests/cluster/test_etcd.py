@@ -12,6 +12,7 @@ import pytest
 
 import tidepool
 from tests.support.cluster import (
+    ADOPTING_GC,
     MIN_NUMBER_GAP,
     WITHOUT_BACKGROUND_COLLECTION,
     send_http_request,
@@ -132,7 +133,7 @@ def test_restored_snapshot_is_refused_until_recover(start_cluster, tmp_path):
     assert "was deleted" in cluster.run("cat", "tokens@1/key", exit_code=3).stderr
     assert cluster.run("cat", "tokens/key").stdout == b"new"
     wait_until(lambda: not cluster.run_json("status", exit_code=None)["awaited_hosts"])
-    assert cluster.run_json("gc")["version_count"] == 1
+    assert cluster.run_json(*ADOPTING_GC)["version_count"] == 1
     assert cluster.publish("tokens", {"key": b"newer"}) >= 2 + MIN_NUMBER_GAP
 
 

@@ -6,8 +6,9 @@ import shutil
 
 import pytest
 
-from tests.support.cluster import MIN_NUMBER_GAP, wait_until
+from tests.support.cluster import ADOPTING_GC, MIN_NUMBER_GAP, wait_until
 from tests.support.etcd import run_etcdctl
+from tests.support.trees import write_tree
 
 
 @pytest.fixture
@@ -28,7 +29,7 @@ def cluster(start_cluster, source):
 
 
 def assert_model_is_intact(cluster):
-    cluster.run("gc")
+    cluster.run(*ADOPTING_GC)
     assert cluster.list_versions("model") == [2, 3]
     assert cluster.run("cat", "model@2/weights").stdout == b"2"
     assert cluster.run("cat", "model/weights", "--pin", "run").stdout == b"1"
@@ -154,7 +155,7 @@ def test_accept_loss_restores_a_lost_epoch_record(cluster, source, epoch_number,
 
     cluster.run("recover", "--accept-loss")
 
-    cluster.run("gc")
+    cluster.run(*ADOPTING_GC)
     assert cluster.list_versions("model") == [2, 3, number]
     assert cluster.run("cat", "model/weights").stdout == b"4"
     assert json.loads(epoch_path.read_text())["id"] == expected_record["id"]
@@ -301,7 +302,7 @@ def test_accept_loss_frees_no_version_of_a_lost_pin(cluster, source, change, is_
 
     cluster.run("recover", "--accept-loss")
 
-    cluster.run("gc")
+    cluster.run(*ADOPTING_GC)
     arguments = ["model@2/weights"] if change == "deletion" else ["model/weights", "--pin=staging"]
     assert cluster.run("cat", *arguments).stdout == b"2"
 
@@ -315,7 +316,7 @@ def test_accept_loss_keeps_the_deleted_version_of_a_lost_pin(cluster, source):
 
     for _ in range(2):
         cluster.run("recover", "--accept-loss")
-        cluster.run("gc")
+        cluster.run(*ADOPTING_GC)
         (pin,) = [pin for pin in cluster.run_json("pin", "list", "model") if pin["name"]]
         assert cluster.run("cat", "model/weights", "--pin", pin["name"]).stdout == b"1"
         assert cluster.list_versions("model") == [2, 3]
@@ -352,7 +353,7 @@ def test_accept_loss_applies_no_deletion_of_a_lost_commit(start_cluster, source)
 
     cluster.run("recover", "--accept-loss")
 
-    cluster.run("gc")
+    cluster.run(*ADOPTING_GC)
     assert cluster.run("cat", "model@1/weights").stdout == b"1"
 
 
@@ -454,15 +455,35 @@ def test_new_cluster_keeps_the_blobs_of_an_arriving_backup(
     assert sorted((new_source / "datasets").rglob("*")) == paths
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy equals an earlier state")
-def test_partial_backup_without_an_index_is_refused(cluster, source):
+def test_version_that_a_partial_backup_omits_keeps_its_blobs(cluster, source):
     erase_catalog(cluster)
     remove_index(source)
     (path,) = source.glob("control/*/datasets/model/versions/*3.1")
     path.unlink()
+    blobs = list_blobs(source)
     cluster.start()
 
-    cluster.run("recover", exit_code=5)
+    cluster.run("recover")
+
+    assert cluster.list_versions("model") == [2]
+    assert cluster.run_json("gc")["unadopted_bytes"] > 0
+    assert list_blobs(source) == blobs
+
+
+def test_damaged_records_without_a_checksum_or_catalog_free_nothing(cluster, source):
+    erase_catalog(cluster)
+    remove_checksums(source)
+    damage_record(source, "retention/*", 'count":5', 'count":1')
+    damage_record(source, "pins/*", '"version":1', '"version":3')
+    cluster.start()
+
+    cluster.run("recover")
+
+    numbers = [cluster.publish("model", {"weights": content}) for content in (b"4", b"5")]
+    wait_until(lambda: cluster.run_json("gc")["unadopted_version_count"] == 1)
+    assert cluster.list_versions("model") == [2, 3, *numbers]
+    cluster.run("pin", "create", "model@1", "rescue", "--deleted")
+    assert cluster.run("cat", "model/weights", "--pin", "rescue").stdout == b"1"
 
 
 def list_blobs(source):
@@ -471,7 +492,7 @@ def list_blobs(source):
 
 def delete_and_collect_version(cluster, source, number):
     def run_collection():
-        cluster.run("gc")
+        cluster.run(*ADOPTING_GC)
         return list(source.glob(f"control/*/datasets/model/versions/*{number}.4"))
 
     cluster.run("delete", f"model@{number}")
@@ -486,7 +507,6 @@ def recover_without_deletion_records(cluster, source, number):
     cluster.run("recover", "--accept-loss")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a collection has no index entry")
 def test_accept_loss_restores_no_collected_version(cluster, source):
     finish_background_writes(cluster, source, epoch_number=1)
     delete_and_collect_version(cluster, source, 3)
@@ -496,26 +516,29 @@ def test_accept_loss_restores_no_collected_version(cluster, source):
     assert cluster.list_versions("model") == [2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="gc reads its deleted manifest")
-def test_lost_collection_record_does_not_fail_gc(cluster, source):
-    def run_collection():
-        """Returns the result of `gc`, unless the pin round still delays model@2's collection."""
-        is_collected = any(source.glob("control/*/datasets/model/versions/*2.4"))
-        result = cluster.run("gc", exit_code=None)
-        return result if is_collected or result.returncode else None
-
+# The manifest of 6000 objects has pages outside its root.
+@pytest.mark.parametrize("object_count", [1, 6000])
+def test_collected_version_without_any_trace_is_refused(cluster, source, tmp_path, object_count):
     finish_background_writes(cluster, source, epoch_number=1)
     old_blobs = list_blobs(source)
-    # The manifest of these objects has pages outside its root.
-    cluster.publish("model", {f"{index:08}-{index**5:020}": b"x" for index in range(6000)})
+    cluster.publish("model", {f"{index:08}-{index**5:020}": b"x" for index in range(object_count)})
     delete_and_collect_version(cluster, source, 4)
     wait_until(lambda: cluster.run("gc") and list_blobs(source) <= old_blobs)
+    for entry in list(source.glob("control/index/*/model+versions+*4.[34]")):
+        entry.unlink()
     recover_without_deletion_records(cluster, source, 4)
-    cluster.run("delete", "model@2")
+    publish = ["publish", "model", write_tree(tmp_path / "input", {"log": b"0"}), "--base=latest"]
 
-    result = wait_until(run_collection)
+    assert cluster.list_versions("model") == [2, 3, 4]
+    for command in (["verify", "model"], publish, ADOPTING_GC):
+        assert "model@4 is unreadable: restore" in cluster.run(*command, exit_code=5).stderr
+    cluster.run("delete", f"model@{cluster.publish('model', {'weights': b'5'})}")
+    wait_until(lambda: cluster.run("gc") and list_blobs(source) <= old_blobs)
 
-    assert result.returncode == 0, result.stderr
+    cluster.run("delete", "model@4")
+    cluster.run(*publish)
+    cluster.run(*ADOPTING_GC)
+    assert cluster.download("model", tmp_path / "output") == {"weights": b"3", "log": b"0"}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="epoch 2's deletions are ignored")
@@ -595,7 +618,7 @@ def test_lost_deletion_frees_no_blob_of_an_unfinished_restore(cluster, source, t
     cluster.run("recover", "--accept-loss")
 
     shutil.copytree(tmp_path / "late", source / "datasets", dirs_exist_ok=True)
-    cluster.run("gc")
+    cluster.run(*ADOPTING_GC)
     assert cluster.run("cat", "model@3/weights").stdout == b"3"
 
 
@@ -617,7 +640,8 @@ def test_lost_deletion_does_not_let_gc_free_the_last_complete_version(start_clus
 
     cluster.run("recover", "--accept-loss")
 
-    cluster.run("gc", exit_code=None)
+    assert "model@2 is unreadable" in cluster.run(*ADOPTING_GC, exit_code=5).stderr
+    cluster.run("gc")
     assert list_blobs(source) == first_blobs
     assert cluster.list_versions("model") == [2]
 

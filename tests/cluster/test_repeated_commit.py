@@ -3,7 +3,7 @@
 import pytest
 
 import tidepool
-from tests.support.cluster import wait_until
+from tests.support.cluster import ADOPTING_GC, wait_until
 from tests.support.trees import MIB, make_bytes, write_tree
 
 
@@ -54,7 +54,7 @@ def test_repeated_publish_command_succeeds_without_its_base(start_cluster, tmp_p
     cluster.run(*command, "--remove=log", "--remove=absent", exit_code=5)
     assert "already committed as model@2" in cluster.run(*command, "--mirror", exit_code=5).stderr
     assert cluster.list_versions("model") == [2]
-    cluster.run("gc")
+    cluster.run(*ADOPTING_GC)
     cluster.run("verify", "model")
 
 

@@ -117,6 +117,8 @@ def test_reader_reads_and_publisher_publishes(run_as, dataset, tmp_path):
         ("node", "publish tokens tree"),
         ("node", "delete tokens@1"),
         ("publisher", "recover"),
+        ("publisher", "gc --adopt --yes"),
+        ("reader", "pin create tokens@1 rescue --deleted"),
         ("publisher", "pin release --host host-1"),
         ("source", "ls"),
     ],

@@ -10,7 +10,7 @@ import sys
 import pytest
 
 import tidepool
-from tests.support.cluster import MIN_NUMBER_GAP, send_http_request, wait_until
+from tests.support.cluster import ADOPTING_GC, MIN_NUMBER_GAP, send_http_request, wait_until
 from tests.support.s3_proxy import create_public_bucket, run_s3_proxy
 from tests.support.trees import MIB, make_bytes, write_tree
 
@@ -294,7 +294,7 @@ def test_backup_with_two_histories_keeps_a_paused_readers_version(
                 if not (source / "control/epochs" / path.name).exists():
                     path.unlink()
             restore_without_catalog(cluster, backup, source)
-            cluster.run("gc")
+            cluster.run(*ADOPTING_GC)
         finally:
             reader.send_signal(signal.SIGCONT)
         assert b"current" in reader.communicate(b"\n")[0]

@@ -75,13 +75,21 @@ Task<Status> DeleteEverything(MetaClient& meta) {
   co_return status;
 }
 
+Task<Result<CollectionReport>> AdoptAndCollect(MetaClient& meta) {
+  const auto cluster_status = co_await meta.GetClusterStatus();
+  if (!cluster_status) co_return std::unexpected(cluster_status.error());
+  const Status adopted = co_await meta.AdoptInheritedData(cluster_status->epoch_id);
+  if (!adopted) co_return AddContext(adopted.error(), "adopt");
+  co_return co_await meta.CollectGarbage(/*is_dry_run=*/false);
+}
+
 Task<Status> WaitForCollection(Cluster& cluster, MetaClient& meta) {
   Clock& clock = cluster.simulator.clock();
   const TimePoint deadline = clock.Now() + (3 * kDraftTimeout);
   Result<CollectionReport> collection;
   while (!cluster.ListBlobs().empty() && clock.Now() < deadline) {
     co_await clock.Sleep(5s);
-    collection = co_await meta.CollectGarbage(/*is_dry_run=*/false);
+    collection = co_await AdoptAndCollect(meta);
   }
   const auto blobs = cluster.ListBlobs();
   if (blobs.empty()) co_return Status{};

@@ -23,6 +23,8 @@ WITHOUT_BACKGROUND_COLLECTION = "--set=meta.gc_interval=0"
 WITH_SHORT_LEASE = "--set=meta.source_lease=2s"
 # A recovery skips at least this many version numbers.
 MIN_NUMBER_GAP = 10**8
+# After a recovery, a plain `gc` keeps every inherited blob, whatever the pins and records say.
+ADOPTING_GC = ("gc", "--adopt", "--yes")
 
 
 def wait_until(predicate, timeout_s=60):

@@ -160,6 +160,12 @@ class RecordedClient:
 
     def recover_catalog(self):
         self.call_recorded("recover", self.library.recover_catalog, vars)
+        self.adopt_inherited_data()
+
+    def adopt_inherited_data(self):
+        """Afterwards, only pins and marks protect the blobs from before the last recovery."""
+        status = self.call_recorded("status", self.library.get_cluster_status)
+        self.call_recorded("adopt", lambda: self.library.adopt_inherited_data(status.epoch_id))
 
 
 def _generate_attempt_id():

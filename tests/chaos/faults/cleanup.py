@@ -19,6 +19,7 @@ async def remove_all_data(cluster):
     leaked = []
 
     async def is_empty():
+        await client.adopt_inherited_data()
         await client.collect_garbage()
         leaked[:] = await client.run_command("pin", "list") + cluster.list_blobs()
         leaked[:0] = (await client.run_command("status"))["awaited_hosts"]

@@ -1,0 +1,42 @@
+// An epoch frees only the blobs that it has written, or that an operator has made it adopt.
+//
+// Nothing in a source shows that a restore is finished, or that no other cluster uses one of its
+// endpoints. A recovered catalog therefore does not prove that an inherited blob is garbage.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "meta/catalog.h"
+#include "meta/records.h"
+
+namespace tidepool {
+
+inline constexpr size_t kAttemptSuffixLength = 6;
+
+// Returns whether `attempt` began in `epoch`.
+bool IsOwnAttempt(const EpochRecord& epoch, std::string_view attempt);
+// Returns whether another epoch has published `version`. It then references no blob of `epoch`.
+bool IsInherited(const EpochRecord& epoch, const VersionRecord& version);
+
+// What `epoch` may free, according to one read of the catalog.
+class Ownership {
+ public:
+  Ownership(EpochRecord epoch, const AdoptionRecord& adoption);
+
+  [[nodiscard]] bool NeedsAdoption() const { return epoch_.IsRecovered() && !adopted_suffixes_; }
+  [[nodiscard]] bool OwnsVersion(const VersionRecord& version) const;
+  [[nodiscard]] bool OwnsAttempt(std::string_view attempt) const;
+  // Returns whether an adoption would include the blobs of `attempt`. The first epoch inherits
+  // nothing, and no epoch inherits from a later one.
+  [[nodiscard]] bool CanAdopt(std::string_view attempt) const;
+
+ private:
+  EpochRecord epoch_;
+  std::optional<std::vector<std::string>> adopted_suffixes_;  // Sorted.
+};
+
+Task<Result<Ownership>> ReadOwnership(Catalog& catalog, EpochRecord epoch);
+
+}  // namespace tidepool
