@@ -27,6 +27,7 @@ from tests.python.fsspec_operations import (
     run_in_inherited_context,
     run_in_new_thread,
     start_new_transaction,
+    suppress_refusal,
     write_url,
 )
 from tidepool.fsspec import _read_set
@@ -769,6 +770,29 @@ def test_value_from_before_an_own_write_conflicts(dataset, write_elsewhere):
     write_elsewhere("a", b"concurrent")
     read_url(path)
     with expect_refusal():
+        write_url(path, content)
+    assert read_url(path) == b"concurrent"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the calls equal two saves after a resume"
+)
+def test_second_value_of_one_read_keeps_the_writers_first(dataset):
+    write_url(path := f"{dataset}/a", b"1")
+    content = read_url(path)
+    for suffix in (b"2", b"3"):
+        with suppress_refusal():
+            write_url(path, content + suffix)
+    assert read_url(path) == b"12"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the calls equal those of a retry")
+def test_value_from_before_a_new_scope_conflicts(dataset, write_elsewhere):
+    write_url(path := f"{dataset}/a", b"old")
+    content = read_url(path)
+    write_elsewhere("a", b"concurrent")
+    with suppress_refusal(), start_new_transaction():
+        read_url(path)
         write_url(path, content)
     assert read_url(path) == b"concurrent"
 

@@ -26,7 +26,7 @@ from tests.python.fsspec_operations import (
     suppress_refusal,
     write_url,
 )
-from tidepool import ConflictError
+from tidepool import ConflictError, TidepoolError
 from tidepool.fsspec import TidepoolFileSystem
 
 TIMEOUT_SECONDS = 120
@@ -244,6 +244,21 @@ def test_discarded_change_leaves_the_file_to_any_writer(client, dataset, url, su
         raise ZeroDivisionError
     run_in_new_thread(write_url, f"{url}/a", content + b" derived")
     assert read_url(f"{url}/a") == b"old derived"
+
+
+def test_repeated_commit_of_a_named_draft_updates_the_read_sets(client, dataset, url):
+    content = read_url(f"{url}/a")
+    first, second = (
+        client.publish(dataset, draft="next", base="latest", writer=name, attempt_token="1")
+        for name in ("first", "second")
+    )
+    write_url(f"{url}@next/a", content + b", draft")
+    with pytest.raises(TidepoolError, match="first"):
+        second.commit(["first", "second"])
+    first.finish()
+    second.commit(["first", "second"])
+    write_url(f"{url}/a", read_url(f"{url}/a") + b", latest")
+    assert read_url(f"{url}/a") == b"old, draft, latest"
 
 
 def test_queue_consumer_reuses_a_file_name(file_system, url, publish_objects):
@@ -623,18 +638,27 @@ def test_async_zarr_tasks_lose_no_assignment(url, monkeypatch):
 
 @pytest.mark.parametrize("base", [None, "latest"])
 def test_pool_saves_repeatedly_after_two_reads(file_system, client, dataset, url, base):
-    def save_state(content):
-        instance = fsspec.filesystem("tidepool")
-        if base:
-            instance.cat_file(f"{url}@next/a", end=0)
-        instance.pipe(f"{url}@next/a", content)
-
     with ThreadPoolExecutor(2) as pool:
-        list(pool.map(file_system.cat, [f"{url}/a"] * 2))
+        first, second = pool.map(file_system.cat, [f"{url}/a"] * 2)
         with client.publish(dataset, draft="next", base=base):
-            for content in (b"step 1", b"step 2"):
-                pool.submit(save_state, content).result()
-    assert read_url(f"{url}/a") == b"step 2"
+            pool.submit(file_system.pipe, path := f"{url}@next/a", first + b", 1").result()
+            with expect_refusal():
+                pool.submit(file_system.pipe, path, second + b", 2").result()
+            pool.submit(append_in_new_instance, path, b", 2").result()
+    assert read_url(f"{url}/a") == b"old, 1, 2"
+
+
+@pytest.mark.parametrize("is_read_in_draft", [False, True])
+def test_named_draft_checks_changes_without_an_upload(
+    client, dataset, url, monkeypatch, is_read_in_draft
+):
+    with client.publish(dataset, draft="next", base="latest") as draft:
+        contents = {key: read_url(f"{url}{'@next' * is_read_in_draft}/{key}") for key in "ab"}
+        previews, create_preview = [], draft.preview
+        monkeypatch.setattr(draft, "preview", lambda: previews.append(1) or create_preview())
+        for key, content in contents.items():
+            write_url(f"{url}@next/{key}", content + b" derived")
+        assert len(previews) == (0 if is_read_in_draft else 1)
 
 
 def test_commit_after_numbered_reads_lists_versions_once(file_system, url, monkeypatch):
