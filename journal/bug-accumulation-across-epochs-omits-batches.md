@@ -20,3 +20,4 @@
 - **Workaround:** Also step if `trainer.is_last_batch`, as automatic optimization does.
 - **Test:** `test_manual_accumulation_across_epochs_resumes` in `test_lightning_loader_states.py` is expected to fail.
   `test_resume_applies_no_gradients_that_the_program_clears` and `test_resume_without_the_gradient_scaler_applies_no_scaled_gradients` fail with that attempt.
+- **Control:** Lightning applies 36 of 48 gradients with PyTorch's loader and with torchdata's: `test_control_resume_omits_gradients_carried_across_epochs`.

@@ -12,3 +12,4 @@
   resume then applied gradients that a later hook or validation clears, or applied them with a loss scale.
 - **Workaround:** Save only after an optimizer step.
 - **Test:** `test_resume_before_the_first_manual_step_omits_nothing` in `test_lightning_loader_states.py` is expected to fail for `clamped`.
+- **Control:** With torchdata's loader, Lightning applies 20 of 30 samples, even without `clamp_`: `test_control_resume_omits_accumulated_batches`.

@@ -12,3 +12,4 @@
 - **Cost:** It depends on the names of three private Lightning functions, which the tests exercise.
 - **Test:** `test_example_batches_in_a_hook_consume_nothing` and `test_loader_that_only_hooks_read_advances` in
   `test_framework_epochs.py`.
+- **Replaced:** [The rules of the trainer's position](trainer-position.md) need no search of the call stack. The trainer's batches in these tests are unchanged.

@@ -1,4 +1,4 @@
-# The `LearningRateFinder` callback omits or repeats batches (open)
+# The `LearningRateFinder` callback omits or repeats batches
 
 - **Found by:** A model-run tester.
 - **Symptom and cause:** A fit of 12 batches trains on:
@@ -11,3 +11,4 @@
   With `reload_dataloaders_every_n_epochs=2` and `limit_train_batches`, every second epoch of a wrapped loader continued the previous one.
 - **Workaround:** Run the finder only before the first `fit`.
 - **Test:** `test_learning_rate_finder_keeps_the_batches` in `test_framework_epochs.py` is expected to fail for all three.
+- **Closed:** By [the rules of the trainer's position](trainer-position.md): the finder removes the callback, so its steps move nothing. All three pass.

@@ -1,4 +1,4 @@
-# A stateful Accelerate loader that starts within an epoch can omit its last batch (open)
+# A stateful Accelerate loader that starts within an epoch can omit its last batch
 
 - **Found by:** A model-run tester.
 - **Symptom:** Two processes have `use_stateful_dataloader=True`, `even_batches=False` and `drop_last=False`, with 12 samples and batch size 2. The dataset
@@ -10,3 +10,5 @@
 - **Rejected:** A refusal within the save, which would [delete checkpoints](bug-stateful-dispatcher-repeats-epoch.md).
 - **Workaround:** Save only after that epoch, or set `drop_last=True` in both the dataset and the loader.
 - **Test:** `test_stateful_loader_resumes_or_refuses_an_uneven_partial_epoch` in `test_framework_epochs.py` is expected to fail.
+- **Closed:** Refused. `set_epoch`, which Accelerate calls before each pass, counts the batches from the cursor, also of a pass that `prepare` has started. That also
+  refuses a run that would not have saved at that step. The test is now `test_stateful_loader_refuses_an_uneven_partial_epoch`.

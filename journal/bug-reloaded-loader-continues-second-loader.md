@@ -18,3 +18,4 @@
 - **Tests:** `test_state_of_an_example_loader_does_not_repeat_a_reloaded_epoch` and `test_support_loader_does_not_shorten_a_reloaded_epoch` failed
   without the fix. `test_reloaded_loader_applies_a_loaded_state` covers the states that still apply.
   `test_state_of_an_example_loader_does_not_reach_a_prebuilt_loader` and `test_reloaded_loaders_ignore_an_example_loader` failed without the second fix.
+- **Closed:** By [the rules of the trainer's position](trainer-position.md), which replace both fixes: during a `fit`, only a training loader or the dataset declares where a new loader starts. The copy's test passes.

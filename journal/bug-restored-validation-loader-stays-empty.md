@@ -14,3 +14,4 @@
 - **Cost:** The README lists the first pass, and the changelog has the upgrade step.
 - **Test:** `test_restored_loader_repeats_an_epoch_that_is_selected_again` in `test_framework_epochs.py`. Its first pass is
   expected to fail.
+- **Control:** torchdata's first pass after the state of a last batch is empty too: `test_control_pass_after_the_state_of_a_last_batch_is_empty`.

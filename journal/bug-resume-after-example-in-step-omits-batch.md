@@ -7,3 +7,4 @@
   a hook's iterator counts, since a hook may keep one across steps.
 - **Cost:** A search of the call stack for each batch that a hook reads.
 - **Test:** `test_resume_after_a_hook_has_read_within_a_step` in `test_framework_epochs.py`.
+- **Replaced:** [The rules of the trainer's position](trainer-position.md) need no search of the call stack. The trainer's batches in these tests are unchanged.

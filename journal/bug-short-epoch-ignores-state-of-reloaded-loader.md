@@ -1,4 +1,4 @@
-# A reloaded loader ignores a state from within an earlier epoch (open)
+# A reloaded loader ignores a state from within an earlier epoch
 
 - **Found by:** A model-run tester.
 - **Symptom:** With `limit_train_batches` and `reload_dataloaders_every_n_epochs=1`, `train_dataloader` loads the previous loader's state into the
@@ -12,3 +12,4 @@
 - **Workaround:** Use `max_steps` and `val_check_interval` instead of short epochs.
 - **Test:** `test_reloaded_loader_of_a_new_dataset_continues_its_state` and `test_reloaded_loader_continues_its_state_after_a_resume` in
   `test_lightning_loader_states.py` are expected to fail.
+- **Closed:** By [the rules of the trainer's position](trainer-position.md): a loaded state overrides the counter, and both tests pass. The other program continues its state for one epoch, and is refused when it loads it again.

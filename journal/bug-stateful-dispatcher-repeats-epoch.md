@@ -24,3 +24,4 @@
 - **Test:** `test_stateful_loader_resumes_from_the_last_batch_unless_it_dispatches`, `test_stateful_dispatcher_refuses_a_pass_but_no_save` and
   `test_stateful_dispatcher_loads_no_state` in
   `test_rank_agreement.py`. `test_sharded_loader_resumes_or_refuses_the_state_of_a_dispatcher` and `test_dispatching_loader_skips_a_whole_epoch` are expected to fail.
+- **Control:** On one process, skipping a whole epoch of PyTorch's loader raises `ValueError`: `test_control_dispatcher_cannot_skip_a_whole_epoch`.

@@ -1,4 +1,4 @@
-# An example batch from another thread or package is omitted (partly open)
+# An example batch from another thread or package is omitted
 
 - **Found by:** The model-run tester `thooks`.
 - **Symptom:** Two epochs trained on 24 of 32 samples if the hook was in a package named `loops`, or read its example in a pool
@@ -20,3 +20,4 @@
   `test_thread_of_a_wrapper_is_no_hook` in `test_framework_epochs.py`. `test_example_batch_of_a_wrapper_in_a_thread_consumes_nothing`
   covers the second fix, and is expected to fail for `PrefetchingLoader`, as are
   `test_whole_pass_of_a_wrapper_in_a_thread_consumes_nothing` and `test_example_batch_of_a_wrapper_in_a_thread_leaves_the_next_fit_whole`.
+- **Closed:** By [the rules of the trainer's position](trainer-position.md): no iterator moves the position, so the search and both fixes are deleted. All these tests pass.

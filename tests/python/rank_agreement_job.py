@@ -172,6 +172,27 @@ def resume_after_examples_in_hook():
     return read_tokens(dataset, {"position": 4})
 
 
+def compare_trainer_starts():
+    from tests.python.test_dataset_frameworks import RecordingModel, create_trainer
+
+    def fit_model(position):
+        loader, model = DataLoader(create_dataset()), RecordingModel()
+        loader.dataset.verify_ranks(2)
+        if not rank:
+            list(itertools.islice(loader, 2))
+        dist.barrier()
+        loader.load_state_dict(loader.state_dict() | {"position": position})
+        try:
+            create_trainer(None, max_epochs=1, enable_checkpointing=False).fit(model, loader)
+        except tidepool.ConflictError as error:
+            return str(error)
+        return list(itertools.chain(*model.batches))
+
+    results = {"equal": fit_model(4), "different": fit_model(4 * rank)}
+    dist.barrier()  # Rank 0 hosts the store.
+    return results
+
+
 name, scenario = sys.argv[1:]
 dist.init_process_group("gloo")
 rank = dist.get_rank()
@@ -183,6 +204,7 @@ scenarios = {
     "stateful": resume_from_the_last_batch,
     "dispatcher_state": resume_dispatcher_states,
     "save": save_around_a_refused_pass,
+    "trainer": compare_trainer_starts,
     "hook": resume_after_examples_in_hook,
 }
 print(json.dumps(scenarios[scenario]()))

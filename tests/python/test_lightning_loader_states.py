@@ -432,6 +432,15 @@ def test_reloaded_loader_continues_its_state_after_a_resume(version, tmp_path):
     assert resumed.steps == first.steps[2:]
 
 
+def test_checkpoint_overrides_the_initial_state_of_a_reloaded_dataset(version, tmp_path):
+    def create_model():
+        dataset = create_source(version, "web")
+        dataset.load_state_dict(dataset.state_dict() | {"epoch": 1, "position": 5})
+        return Model(lambda _: DataLoader(dataset, 5))
+
+    assert_resumes_from_every_hook(create_model, tmp_path, STEP_HOOKS, **SHORT_EPOCH_OPTIONS)
+
+
 def test_loader_that_is_ahead_of_the_trainer_resumes(version, tmp_path):
     def create_model():
         loader = create_loader(version)

@@ -52,6 +52,13 @@ def test_ranks_resume_after_a_hook_of_one_has_read_examples(version, start_ranks
     assert (first, second) == (expected[4::2], expected[5::2])
 
 
+def test_trainers_compare_their_starts_but_not_one_ranks_examples(version, start_ranks):
+    results = run_job(start_ranks, version.dataset, "trainer")
+    expected = list(map(int, DataLoader(TokenWindowDataset(version, 1))))
+    assert [result["equal"] for result in results] == [expected[4::2], expected[5::2]]
+    assert any("different positions" in result["different"] for result in results)
+
+
 def test_ranks_resume_after_one_has_read_a_copy(version, start_ranks):
     first, second = run_job(start_ranks, version.dataset, "copy")
     expected = list(map(int, DataLoader(TokenWindowDataset(version, 1))))

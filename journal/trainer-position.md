@@ -1,0 +1,58 @@
+# Under a `Trainer`, the position is a function of its steps
+
+This continues [loader-position.md](loader-position.md).
+
+## Problem
+
+Every iterator moved its loader's position, so an example batch in a Lightning hook was omitted from training. Each fix identified the reader:
+a search of the call stack for three private Lightning functions, snapshots that undid a hook's pass, a record of other threads' passes, a rewind for the tuner.
+At 1f1213b, five known issues with ten expected failures remained. A wrapper's prefetch thread and a hook's thread have the same stack, so no further search could end them.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More inspection of the caller | It cannot separate those two threads |
+| Refuse a second iterator | It stops the common `next(iter(loader))` for an example, and must still identify the trainer's |
+| A plain stateful loader, as in torchdata | Lightning's counters break five kinds of resume, and any iterator moves the state |
+| The callback moves the position, and iterators move nothing | Chosen. All ten pass, and no search for hooks remains |
+
+A `Trainer` starts from a *declared* position, which only `load_state_dict`, `set_epoch` and trained steps change. So reads before the callback
+sees the loader need no undoing either. The callback cannot see which batch a step has received. It therefore requires that a pass which
+started exactly where the trainer's did has reached the position, and that nothing else has moved the position since the previous step.
+
+## What the first version got wrong
+
+A prototype advanced by one batch in `on_train_batch_start`, and passed all but 8 of the existing tests. These faults came from reading it
+beside Lightning's loops. Each now has a test in `test_trainer_position.py`, `test_lightning_loader_states.py` or `test_rank_agreement.py`, except the cycled loader.
+
+| Case | Fault | Change |
+|---|---|---|
+| `training_step(dataloader_iter)` | The hook precedes the fetch, and a step may fetch several batches | `BatchCounter` reads the loop's private fetcher |
+| `collate_fn` returns `None` | Lightning skips that hook | The end of the step counts too |
+| A state is loaded within an epoch, or a wrapper reads before the restore | Any pass that covered the position was accepted | The exact start is required |
+| A state rewinds the same loader between epochs | It was ignored as outdated | Only a reloaded loader's state can be outdated |
+| Validation, a cycled loader, a resume from another loader's checkpoint | Their orders changed | The trainer's epoch and the saved offset select them, as before |
+| One rank reads examples | Its start was compared with the others' resume | Passes during a run are not compared, and trainers compare only with trainers |
+
+## Comparison with 1f1213b
+
+182 programs ran for four epochs on both versions: plain, wrapped, mixed and combined loaders, with short epochs, reloads and initial positions.
+Both versions also resumed four checkpoints of each that 1f1213b had written. That gave 910 sequences of training and validation batches.
+
+48 differed at first. 36 were my mistake: I let any state that the program had loaded override a reloaded loader's checkpoint, so a program that loads
+a fixed initial state repeated an epoch. It now must equal the checkpoint's. The other 12 are one case: `max_size_cycle` with a first epoch that a loaded
+state has shortened. Lightning then fetches a batch of the cycled loader and discards it. 1f1213b omitted that batch. Now it is not counted, and the next epoch starts a whole pass.
+
+## Changes, and where an error is possible
+
+| Program | Outcome |
+|---|---|
+| Finishes an epoch in a plain loop, then calls `fit` | Refused until it declares a position, since that loop may have trained. With a data module it is not: its `setup` precedes the callback's, so its pass for statistics looks the same |
+| Loads its checkpoint's state into every reloaded loader, with short epochs | The first epoch equals that of a program that continues one pass, and repeats nothing. The next reload shows the difference, and is refused |
+| Repeats `next(iter(loader))` in steps, or cycles a trainer's loader | No error. A hook that logs a fixed example within each step makes the same calls. PyTorch's loader with a `DistributedSampler` also repeats the batch |
+| Starts several passes in hooks before `on_train_start` | No error. They continue each other, as in a plain loop, because the callback does not know the loaders yet |
+| Passes a trained loader to a new `Trainer` | It continues after the last step. 1f1213b repeated epoch 0 if training had not left it |
+| A wrapper reads in `__iter__` | Refused at the first step. Lightning calls `iter` once only to check the loader, so those batches were omitted |
+
+The tests of these rules ran with Lightning 2.5.6 and 2.6.6.
