@@ -11,3 +11,4 @@
 - **Test.** `test_concurrent_workers_cannot_both_write_one_read`, `test_gathered_tasks_cannot_both_write_one_read` and
   `test_another_threads_conflict_permits_no_retry` in `test_fsspec_conflicts.py`, and
   `test_first_refusal_of_each_queued_writer_is_a_conflict` in `test_fsspec_read_tracking.py`.
+- **Closed.** Replaced by [one writer for each file](fsspec-one-writer.md), with `test_concurrent_workers_cannot_both_write_one_read`.

@@ -7,3 +7,4 @@
 - **Fix.** Open. A draft without a base can also receive two derived values, so exempting it would lose one. A task that
   reads the draft's file can write it.
 - **Test.** `test_pool_saves_repeatedly_after_two_reads` in `test_fsspec_read_tracking.py`.
+- **Closed.** A refusal by design of [one writer for each file](fsspec-one-writer.md). The test shows the remedy, a new instance.

@@ -9,3 +9,4 @@
   instead of 96.
 - **Test.** `test_repeated_read_hides_no_change`, `test_hand_off_by_url` and `test_work_items_of_one_thread_conflict` in
   `test_fsspec_conflicts.py`.
+- **Closed.** The remaining stale writes are refused by [one writer for each file](fsspec-one-writer.md), unless they erase the writer's own write.

@@ -9,3 +9,4 @@
 - **Cost.** A program that copies an earlier value elsewhere, reads again and removes the file is not refused.
 - **Test.** `test_removal_of_polled_file`, `test_queue_consumer_reuses_a_file_name` and the expected failure
   `test_write_of_polled_file` in `test_fsspec_read_tracking.py`.
+- **Closed.** A refusal by design of [one writer for each file](fsspec-one-writer.md). The remedy is now a new instance or transaction, which `test_write_of_polled_file` shows.

@@ -9,3 +9,4 @@
   under a lock would then fail after any one's `ConflictError`, and writes by URL would still escape.
 - **Test.** In `test_fsspec_transactions.py`, the two programs are `test_queue_consumer_writes_a_path_from_after_the_rollback` and
   `test_queue_consumer_cannot_write_after_rollback`, which is expected to fail.
+- **Closed.** After a rollback, an instance [accepts only the transaction's owner](fsspec-one-writer.md). The second test passes, and the first program is refused.

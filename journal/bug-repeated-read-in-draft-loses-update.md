@@ -9,3 +9,4 @@
 - **Cost.** Such a thread gets `ConflictError` even if its value is current, unless it reads and writes through one new instance.
 - **Test.** `test_repeated_read_in_a_draft_hides_no_change`, `test_read_before_the_first_change_of_a_transaction_is_kept` and
   `test_loop_around_a_draft_with_two_reads_ends` in `test_fsspec_read_tracking.py`.
+- **Closed.** Replaced by [one writer for each file](fsspec-one-writer.md), with `test_repeated_read_in_a_draft_hides_no_change` and `test_loop_around_a_draft_with_two_writers_ends`.

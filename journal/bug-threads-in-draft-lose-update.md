@@ -9,3 +9,4 @@
   must read it first, because its value may be another reader's.
 - **Test.** `test_threads_in_one_draft_lose_no_update` and `test_retrying_threads_lose_no_increment` in
   `test_fsspec_read_tracking.py`.
+- **Closed.** Replaced by [one writer for each file](fsspec-one-writer.md), with `test_threads_in_one_draft_lose_no_update`.

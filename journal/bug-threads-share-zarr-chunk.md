@@ -7,3 +7,4 @@
   assignment expects its own read of a partial chunk, and the thread's last read before it.
 - **Cost.** A thread that has read a chunk, and assigns to it after another thread, gets one `ConflictError`.
 - **Test.** `test_zarr_threads_lose_no_update` and `test_retrying_threads_lose_no_increment` in `test_fsspec_read_tracking.py`.
+- **Closed.** Replaced by [one writer for each file](fsspec-one-writer.md), which also refuses the write after a repeated read.

@@ -6,3 +6,4 @@
 - **Fix.** Only a Python function or method is inspected.
 - **Cost.** None.
 - **Test.** `test_thread_target_needs_no_truth_value` in `test_fsspec_transactions.py`.
+- **Closed.** `Thread.start` is [no longer wrapped](fsspec-one-writer.md), so its test is gone.

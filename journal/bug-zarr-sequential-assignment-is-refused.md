@@ -8,3 +8,4 @@
 - **Cost.** None.
 - **Test.** `test_one_thread_assigns_through_two_zarr_arrays` and the expected failure
   `test_constant_assignment_after_another_threads` in `test_fsspec_read_tracking.py`.
+- **Closed.** The expected failure is a refusal by design of [one writer for each file](fsspec-one-writer.md). The remedy is one transaction for each assignment.

@@ -1,5 +1,7 @@
 # Failed and concurrent fsspec writes
 
+[fsspec-one-writer.md](fsspec-one-writer.md) has since replaced its rules for reads.
+
 This replaces the backup directory and the commit after an exception in [fsspec-writes.md](fsspec-writes.md).
 
 ## Problem

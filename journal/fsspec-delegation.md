@@ -1,5 +1,7 @@
 # Which transaction a task works for
 
+[fsspec-one-writer.md](fsspec-one-writer.md) has since replaced the wrappers of threads, thread pools and the event loop.
+
 Five bugs had one cause. A write or `close` ran in another thread or process than the code that had requested it, and its outcome
 depended on the requester: whether that was in a transaction, in a signal handler, or handling an exception.
 

@@ -1,0 +1,99 @@
+# One writer for each file that was read
+
+This replaces the rules of [fsspec-conflicts.md](fsspec-conflicts.md) from "What a write expects" on, and the wrappers of threads in
+[fsspec-delegation.md](fsspec-delegation.md).
+
+## Problem
+
+No call shows which read a written value derives from. The read sets guessed it from four events that ended a read, and each event had a
+losing program with the same calls as the correct one. Three such losses were open, each with an expected failure, and every fix had added
+a table: 1,210 lines, and wrappers of `Thread.start`, both thread pools, futures and the event loop. A queue consumer escaped a rollback for
+the same reason: no call names the transaction that it works for.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Replace a file only in a transaction | Measured on a prototype: 13 of 18 ordinary programs fail, among them a pandas rerun, zarr and `CSVLogger` |
+| The last writer wins, and retention keeps the old version | Not built. Lost updates that were refused become silent |
+| Let no conflict end a read, and keep the other events | Built earlier, and rejected because it breaks the documented retry loop |
+| **Once a scope has read a file, one writer may change it, and nothing resets that** | Chosen. It breaks the same loop. That loop and the stale write make the same calls, so one must be refused |
+
+A remedy must exist, so the newest scope that has read the file decides. After a rollback, an instance accepts only the transaction's
+owner, and any writer in its own new transaction. That needs no knowledge of submitters.
+
+## What the prototype lost
+
+Its first version passed the ordinary programs and twelve random histories, and made nine tests lose data without an error.
+
+| Loss | Tests | Fix |
+|---|--:|---|
+| Several jobs pass through one pool thread, which was one writer | 5 | Each work item is a writer. The existing search for `_WorkItem.run` identifies it, so no pool is wrapped |
+| A worker hands the result of `exists` to another | 2 | A failed lookup is a record of the scope. Only its single caller can end it, so polling for a file works |
+| A signal handler assigns to a zarr array, which joins the interrupted transaction | 2 | The remaining wrapper passes that transaction on |
+
+Reading the prototype against its own claim found more, none of which was run against it. Each has a test now.
+
+| Fault | Fix |
+|---|---|
+| A write in a new scope also reset the process's record, so a value from before another process's change was accepted afterwards | Only the scopes that allow a change record it |
+| The first read was assumed to be the oldest. A zarr array's pinned view returns older content later | Reads that disagree make the record match nothing |
+| Every coroutine from `run_coroutine_threadsafe` shared its submitter's identity with all its tasks | Only zarr's and fsspec's blocking runners do |
+| Shared records held uncommitted states, which needed an undo log and an abort hook, and refused a signal handler's save of the same file | A draft keeps its records apart, and applies them at its commit |
+| A thread that a signal handler waits for joined the interrupted transaction | Another thread's change waits a second for the handler to return, and is then refused |
+| An array kept outdated metadata while the same thread changed it through another array | The instance remembers the metadata that it saw last, which is also what a pickle needs |
+| Two pool jobs wrote values from `latest` to a draft without a base | The first change there binds the file to its writer |
+
+Safety by work items has a price. Lightning's `AsyncCheckpointIO` saves in a new work item each time, so after a resume from `last.ckpt`
+its second save would be refused. Those items read nothing and run in order, so they belong to the main thread. Merging the items of any
+one-thread pool was rejected: that is the first loss above. A program's own pool must read the file in each save's transaction.
+
+Three false refusals would have blocked a sole writer for the life of the process, and have exemptions that erase nothing:
+
+- A monitor's first read is concurrent with a write, or the writer alternates between instances. The process remembers each file's last
+  change, which that writer may replace.
+- An array is removed and then filled by a pool. A removal leaves the name to any one writer in the process's scope.
+- A resumed job's own commit makes retention delete the version that dates the file. The last 1,024 numbered reads are resolved first.
+
+## Wrong guesses
+
+- A shard's expected absence, which protects it from PyTorch's cleanup, was first stored in the process's scope. Another save in the same
+  process then ended it, and the cleanup removed that save's shard. It now belongs to the instance.
+- The first version took a preview at each attempt to commit a named draft. A finished writer has none, so a repeated commit failed.
+  It also took two for each checked write, each of which uploads the buffered data.
+
+## Memory
+
+The prototype stored a Python object for each file. Records are again packed into hash buckets, in 57 bytes. Growth of the anonymous resident
+memory for each file, after `cat_file` of 500,000 empty files, in three runs of each, on a busy machine:
+
+| Instance | 1f1213b | Now | CPU time at 1f1213b | Now |
+|---|--:|--:|--:|--:|
+| From `fsspec.filesystem` | 304 to 319 bytes | 161 to 178 bytes | 83 to 97 µs | 53 to 62 µs |
+| From a URL | 324 to 330 bytes | 98 bytes | 84 to 94 µs | 48 to 50 µs |
+
+The excess over the records was not profiled. The buckets grow by reallocation.
+
+## What remains
+
+| Program | Why no rule separates it |
+|---|---|
+| One writer stores two values from one read, and erases the first | A job that resumes and then saves twice makes the same calls. Local files and s3fs do the same |
+| A value is carried into a new scope that reads the file, as zarr does for a partial chunk | The remedy makes the same calls. At 1f1213b a transaction was no scope, so this was refused there |
+| Another process restores exactly the content that a scope expects | States are fingerprints of content. The write erases only that content |
+| Another thread writes by URL for a transaction | It is outside the transaction, like an unrelated thread's write |
+
+## Whether the tests can fail
+
+`test_fsspec_histories.py` lets three threads and another process write values from any earlier read.
+
+| Removed code | Seeds of 8 that fail | Also fails |
+|---|--:|---|
+| The comparison of writers | 8 | Not run |
+| A repeated read keeps the first | 7 | Not run |
+| Only the scopes that allow a change record it | 6 | `test_new_scope_does_not_reset_the_process_scope` |
+| Reads that disagree match nothing | 0 | `test_later_read_of_an_older_view_conflicts` |
+| Work items as writers | Not run | The five tests of one pool thread |
+| The exemption of `AsyncCheckpointIO` | Not run | `test_lightning_logs_saves_and_resumes` |
+
+The tests of the blocking runners, of a handler's thread and of an older array also fail without their code.
