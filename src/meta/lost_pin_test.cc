@@ -26,6 +26,13 @@ class LostPinTest : public ClusterTest {
     StartNode(host);
   }
 
+  void LoseCatalogAndNodeState() {
+    host.StopNode();
+    etcd.Restart({});
+    LoseNodeState();
+    Require(client.Recover());
+  }
+
   void EndWaitAndCollect() {
     simulator.RunFor(15s);
     Require(client.ReleaseHost("host", /*only_if_awaited=*/true));
@@ -38,16 +45,13 @@ class LostPinTest : public ClusterTest {
 };
 
 TEST_F(LostPinTest, ReaderReplacesAPinThatItsNodeAndTheCatalogHaveLost) {
-  host.StopNode();
-  etcd.Restart({});
-  LoseNodeState();
-  Require(client.Recover());
+  LoseCatalogAndNodeState();
   EndWaitAndCollect();
   EXPECT_TRUE(IsIntact(plan.manifest_root));
   ASSERT_THAT(ListPins(), SizeIs(1));
 
   Require(reader.Close(kDataset, plan.pin));
-  EXPECT_THAT(ListPins(), IsEmpty());
+  EXPECT_EQ(Collect().version_count, 1);
 }
 
 TEST_F(LostPinTest, ReaderReplacesALostPinWhileItsNodeIsDown) {
@@ -68,10 +72,7 @@ TEST_F(LostPinTest, ProcessReplacesALostPinThatItShares) {
   const ReadPlan copy =
       Require(worker.Open({.dataset = kDataset, .version = 1, .parent_pin = plan.pin}));
   Require(reader.Close(kDataset, plan.pin));
-  host.StopNode();
-  etcd.Restart({});
-  LoseNodeState();
-  Require(client.Recover());
+  LoseCatalogAndNodeState();
   EndWaitAndCollect();
   EXPECT_TRUE(IsIntact(plan.manifest_root));
 
