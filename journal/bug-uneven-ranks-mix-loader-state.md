@@ -8,5 +8,6 @@
 - **Rejected:** Padding or dropping the last batch changes existing orders. A comparison in the checkpoint writer misses a save by rank 0 alone. Refusing the
   first pass stops evaluations, which are the main use of `drop_last=False`.
 - **Cost:** A loop with a barrier after each epoch has aligned ranks, but each rank makes the same calls as in the other loop. Its saves within later epochs are refused too.
-- **Not covered:** Under a Lightning `Trainer`, the callback moves the position and makes no such check.
+- **Lightning:** A `Trainer` has no save between passes, so every checkpoint after such a step is refused, on the ranks that had the additional batch.
 - **Test:** `test_ranks_have_equal_states_after_each_step_or_all_refuse` and `test_ranks_with_unequal_batch_counts_have_a_state_between_passes`.
+  `test_checkpoint_after_a_step_that_some_ranks_lack_is_refused` covers Lightning.

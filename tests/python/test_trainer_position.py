@@ -1,5 +1,6 @@
 """Under a Lightning `Trainer`, a position is the declared one plus one batch for each step."""
 
+import contextlib
 import copy
 import itertools
 
@@ -130,6 +131,16 @@ def test_epoch_that_a_loop_has_finished_needs_a_declaration(version, epochs, tmp
         loader.load_state_dict(loader.state_dict())
     create_trainer(tmp_path, max_epochs=1).fit(model, loader)
     assert model.batches == epochs[0 if remedy == "set_epoch" else 1]
+
+
+@pytest.mark.parametrize("drop_last", [False, True])
+def test_checkpoint_after_a_step_that_some_ranks_lack_is_refused(version, tmp_path, drop_last):
+    dataset = TokenWindowDataset(version, 1, rank=0, world_size=7, drop_last=drop_last)
+    trainer = create_trainer(tmp_path, callbacks=save_each_step(tmp_path, paths := []))
+    refusal = pytest.raises(tidepool.ConflictError, match="drop_last=True")
+    with contextlib.nullcontext() if drop_last else refusal:
+        trainer.fit(RecordingModel(), DataLoader(dataset, 2))
+    assert sum(path.exists() for path in paths) == (6 if drop_last else 2)
 
 
 def test_example_batches_before_a_fit_are_trained_on(version, epochs, tmp_path):
