@@ -1,4 +1,4 @@
-# `recover --accept-loss` makes a collected version visible (open)
+# `recover --accept-loss` makes a collected version visible
 
 - **Found by:** a model-run tester.
 - **Symptom:** The source lost the records of a version's deletion and collection. After `--accept-loss`, the version is `latest` without its blobs, and a publish
@@ -12,3 +12,5 @@
 - **Rejected:** Applying the catalog's tombstone. A restored backup has the blobs of versions that the catalog has collected.
 - **Tests:** `test_accept_loss_restores_no_collected_version`, which is expected to fail, `test_lost_deletion_frees_no_blob_of_an_unfinished_restore`,
   `test_lost_deletion_does_not_let_gc_free_the_last_complete_version` and `test_version_of_a_lost_deletion_is_readable_once_its_blobs_are_restored`.
+- **Resolved** by [epoch ownership](epoch-ownership.md): a collection has an index entry. If that is lost too, the version stays listed, and opens and commits on it
+  are refused (`test_collected_version_without_any_trace_is_refused`).

@@ -12,3 +12,5 @@
   too, and metadata nodes that spell the members differently would need it after each restart of the cluster.
 - **Cost:** A move of etcd delays the start by 4 to 8 s, and needs `recover` if the earlier etcd still runs.
 - **Tests:** TwoClusterTest, NodesOfAMovedCatalogDoNotRefuseEachOther, test_copy_of_etcd_does_not_serve_while_its_original_answers.
+- **Resolved** by [epoch ownership](epoch-ownership.md): a moved etcd needs `recover`. The deletions of that epoch free nothing, and
+  `pin create --deleted` reads such a version (`CopyOfAStoppedCatalogFreesNoVersionOfItsOriginal`).

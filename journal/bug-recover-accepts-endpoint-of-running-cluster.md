@@ -19,3 +19,4 @@
   RecoveryRefusesAnEndpointOfAStoppedCluster, RecoveryRefusesAnEndpointThatIsNewerThanTheFirst,
   CopyDoesNotCollectAfterAnEarlierReleaseHasStampedItsEndpoint, test_copy_spares_an_endpoint_of_a_stopped_cluster.
   CopyFreesNoBlobOfAnIdleClusterOfAnEarlierRelease is expected to fail.
+- **Resolved** by [epoch ownership](epoch-ownership.md): the copy frees no inherited blob before `gc --adopt`, which shows the endpoints. That test passes.

@@ -12,3 +12,5 @@
 - **Cost:** One permanent empty object for each record, written concurrently with the stamp, and again after each recovery. A backup
   that was taken during publishes can need `--accept-loss`.
 - **Tests:** `test_partial_restore.py`, in which `test_partial_backup_without_an_index_is_refused` is expected to fail.
+- **Resolved** by [epoch ownership](epoch-ownership.md): such a copy is still accepted, but the omitted versions keep their blobs until
+  `gc --adopt` (`test_version_that_a_partial_backup_omits_keeps_its_blobs`).

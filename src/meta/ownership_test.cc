@@ -128,6 +128,21 @@ TEST_F(OwnershipTest, AdoptionCoversAnyNumberOfAttemptsWithoutASuffix) {
             1000);
 }
 
+TEST_F(OwnershipTest, AdoptionFreesAFullSource) {
+  for (const char* name : {"a", "b"}) Delete(Publish(name));
+  Require(client.Recover());
+  simulator.RunFor(15s);
+  const DraftInfo draft = Require(second.BeginDraft({.dataset = kDataset}));
+  source_machine.file_system().conditions().free_space = 1 << 20;
+  const std::string blob = GenerateBlobPrefix(kDataset, draft.attempt, simulator.random()) + "0";
+  ASSERT_THAT(Run(source->Put(blob, {Buffer::FromString("blob")}, {.waits_for_space = false})),
+              FailsWith(ErrorCode::kStorageFull));
+  EXPECT_TRUE(Require(second.GetClusterStatus()).needs_adoption);
+  EXPECT_EQ(Require(second.CollectGarbage(/*is_dry_run=*/true)).unadopted_version_count, 2);
+  Collect();
+  EXPECT_THAT(ListBlobs(), IsEmpty());
+}
+
 TEST_F(OwnershipTest, FirstEpochAdoptsNothing) {
   AddBlob(1, "abcdef");
   Adopt(client);
@@ -169,6 +184,7 @@ TEST(OwnershipRaceTest, PinOfADeletedVersionAtAnyStepOfACollectionIsRefusedOrHol
       continue;
     }
     ++pin_count;
+    ASSERT_THAT(cluster.ListBlobs(), testing::Not(IsEmpty())) << step;
     const ReadPlan plan = cluster.Require(cluster.second.Open({kDataset, 1, "job"}));
     EXPECT_TRUE(cluster.IsIntact(plan.manifest_root)) << step;
   }

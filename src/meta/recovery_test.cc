@@ -336,6 +336,23 @@ TEST_F(TwoClusterTest, CopyOfAStoppedCatalogDeletesNoVersion) {
   EXPECT_THAT(Require(other_client.ListVersions(kDataset)), testing::SizeIs(1));
 }
 
+TEST_F(TwoClusterTest, CopyOfAStoppedCatalogFreesNoVersionOfItsOriginal) {
+  for (MetaNode& node : metas) node.service.reset();
+  config.etcd.endpoints = {"other:2379"};
+  other_etcd.Restart(etcd.data);
+  StartOtherMeta();
+  Require(other_client.Recover());
+  Require(other_client.DeleteVersion(kDataset, 1));
+  EXPECT_EQ(Require(other_client.CollectGarbage(false)).unadopted_version_count, 1);
+
+  other_service.reset();
+  config.etcd.endpoints = {kEtcdEndpoint};
+  StartMeta(1);
+  Require(second.Recover());
+  Require(second.PinDeletedVersion(kDataset, 1, "rescue"));
+  EXPECT_TRUE(IsIntact(Require(second.Open({kDataset, 1, "rescue"})).manifest_root));
+}
+
 TEST_F(RecoveryTest, NodesWithAReplacedEtcdEndpointDoNotRefuseEachOther) {
   Publish("a");
   for (Duration delay = 0s; delay <= 6s; delay += 250ms) {
