@@ -716,7 +716,8 @@ def test_threads_modify_a_file_in_turn_beside_an_idle_reader(dataset):
     assert read_url(path) == b"++++"
 
 
-def test_tasks_of_a_submitted_coroutine_are_separate_writers(dataset):
+@pytest.mark.parametrize("is_submitted", [False, True])
+def test_gathered_tasks_cannot_both_write_one_read(dataset, is_submitted):
     write_url(path := f"{dataset}/a", b"1")
     content = read_url(path)
 
@@ -731,22 +732,7 @@ def test_tasks_of_a_submitted_coroutine_are_separate_writers(dataset):
         await asyncio.wrap_future(future)
 
     with expect_refusal():
-        asyncio.run(submit_coroutine())
-    assert read_url(path) == b"12"
-
-
-def test_gathered_tasks_cannot_both_write_one_read(dataset):
-    write_url(path := f"{dataset}/a", b"1")
-    content = read_url(path)
-
-    async def append_suffix(suffix):
-        write_url(path, content + suffix)
-
-    async def run_tasks():
-        await asyncio.gather(append_suffix(b"2"), append_suffix(b"3"))
-
-    with pytest.raises(tidepool.ConflictError):
-        asyncio.run(run_tasks())
+        asyncio.run(submit_coroutine() if is_submitted else run_tasks())
     assert read_url(path) == b"12"
 
 
