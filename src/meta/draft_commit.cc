@@ -204,6 +204,27 @@ CommitReservation MakeReservation(const DatasetState& state, const std::string& 
   return {attempt, std::min(2 * elapsed, limit) / 1ms};
 }
 
+bool HasNewReservation(const DatasetState& snapshot, const DatasetState& current) {
+  return current.head.reservation != snapshot.head.reservation &&
+         !current.head.reservation.attempt.empty();
+}
+
+// The permission is checked in the transaction, because a concurrent commit can give the dataset
+// its creator.
+Result<const DraftRecord*> FindCommittableDraft(const DatasetState& state,
+                                                const std::string& attempt,
+                                                const Permissions& permissions) {
+  return FindOpenDraft(state, attempt).and_then([&](const DraftRecord* draft) {
+    return permissions.CheckPublish(state).transform([&] { return draft; });
+  });
+}
+
+Task<Status> AuditParent(VersionAuditor& auditor, const DatasetState& state,
+                         const VersionRecord* parent) {
+  if (parent == nullptr || !auditor.NeedsAudit(state, *parent)) co_return {};
+  co_return co_await auditor.AuditVersion(state.name, parent->number);
+}
+
 // A refusal is final: a delayed duplicate of `request` must not apply the draft later.
 std::unexpected<Error> RefuseRequest(DatasetTransaction& transaction, DraftRecord draft,
                                      const wire::CommitRequestT& request, Error error) {
@@ -451,11 +472,7 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
 
   const CommitVersions versions = SelectVersions(state, **draft, request, *inputs);
 
-  Status parent_audit;
-  if (versions.parent != nullptr && context_.auditor.NeedsAudit(state, *versions.parent))
-    parent_audit = co_await context_.auditor.AuditVersion(request.dataset, versions.parent->number);
-  if (!parent_audit && parent_audit.error().IsRetryable())
-    co_return std::unexpected(parent_audit.error());
+  const Status parent_audit = co_await AuditParent(context_.auditor, state, versions.parent);
   uint64_t used_blob_count = 0;
   const Result<MergedManifest> manifest =
       co_await BuildManifest(request.dataset, **draft, *inputs, parent_audit, used_blob_count);
@@ -475,27 +492,19 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
 
   const auto assign_number = [&](DatasetTransaction& transaction) -> Result<bool> {
     // Checked first, because the merge of a fenced draft fails once its blobs are collected.
-    const auto open_draft = FindOpenDraft(transaction.state(), request.attempt);
+    const auto open_draft = FindCommittableDraft(transaction.state(), request.attempt, permissions);
     if (!open_draft) return std::unexpected(open_draft.error());
-    // Checked here, because a concurrent commit can give the dataset its creator.
-    if (Status allowed = permissions.CheckPublish(transaction.state()); !allowed)
-      return std::unexpected(allowed.error());
     const DatasetState& current = transaction.state();
     const std::string& last_writer = transaction.GetValue(GetLastWriterKey(request.attempt));
-    if ((current.head.reservation != state.head.reservation &&
-         !current.head.reservation.attempt.empty()) ||
-        last_writer != writers->last_writer) {
-      return false;
-    }
+    if (HasNewReservation(state, current) || last_writer != writers->last_writer) return false;
     if (IsStale(versions, current, **draft)) {
       transaction.MutateHead().reservation =
           MakeReservation(state, request.attempt, context_.runtime.clock().Now() - start);
       return false;
     }
-    // The open draft would hold its unreadable base after the deletion, which stops collection.
-    if (!manifest && !parent_audit)
-      return RefuseInvalidCommit(transaction, **open_draft, request, manifest.error());
-    if (!manifest) return RefuseRequest(transaction, **open_draft, request, manifest.error());
+    // With an unreadable parent the draft is aborted, or it would hold that version once deleted.
+    if (!manifest && parent_audit)
+      return RefuseRequest(transaction, **open_draft, request, manifest.error());
     const Status status = valid.and_then([&] {
       return CheckSuccessorsAreRetained(current, request, *inputs, context_.epoch().number);
     });

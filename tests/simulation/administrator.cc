@@ -12,13 +12,14 @@ Task<> RunAdministrator(Oracle& oracle, Program& program) {
   while (true) {
     co_await clock.Sleep(DrawDuration(random, 500ms, 6s));
     auto status = co_await meta.GetClusterStatus();
-    if (status && status->needs_recovery && co_await meta.Recover()) {
-      oracle.RecordEvent("recover");
+    if (status && status->needs_recovery) {
+      if (co_await meta.Recover()) oracle.RecordEvent("recover");
       // An immediate adoption races with the pin round, and a later one with collections.
       if (DrawBoolean(random)) status = co_await meta.GetClusterStatus();
     }
-    if (status && status->needs_adoption && co_await meta.AdoptInheritedData(status->epoch_id))
-      oracle.RecordEvent("adopt");
+    if (status && status->needs_adoption) {
+      if (co_await meta.AdoptInheritedData(status->epoch_id)) oracle.RecordEvent("adopt");
+    }
     const std::string& dataset = DrawElement(random, kDatasets);
     if (oracle.GetVersions(dataset).empty()) continue;
     auto& [version, history] = DrawElement(random, oracle.GetVersions(dataset));
