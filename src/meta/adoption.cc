@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "format/blob_name.h"
+#include "meta/epoch_merge.h"
 #include "meta/ownership.h"
 #include "meta/source_records.h"
 
@@ -74,6 +75,15 @@ Task<Status> AdoptInheritedData(ServiceContext& context, wire::AdoptRequestT req
   for (const DatasetStatePtr& state : *states) {
     if (Status status = co_await CheckVersionsAreReadable(context, *state); !status)
       co_return status;
+  }
+  const auto unmerged_key = co_await FindUnmergedRecord(context.source, context.epoch());
+  if (!unmerged_key) co_return DiscardValue(unmerged_key);
+  if (*unmerged_key) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "cannot adopt, because the catalog lacks {:?} of another epoch: merge it "
+                        "with `tidepool recover --accept-loss`, or delete that epoch's directory "
+                        "to abandon its records",
+                        **unmerged_key);
   }
   const AdoptionRecord adoption{context.epoch().id, *std::move(suffixes)};
   co_return DiscardValue(

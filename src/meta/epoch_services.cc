@@ -159,7 +159,7 @@ Task<Status> EpochServices::BackfillSource() {
   for (const DatasetStatePtr& state : *states) {
     if (status) status = co_await SaveUsedTokens(context.source, *state);
   }
-  if (status) status = co_await IndexEpoch(context.source, context.epoch(), context.cache);
+  if (status) status = co_await IndexEpoch(context.source, context.catalog, context.cache);
   is_backfilled_ = status.has_value();
   co_return status;
 }

@@ -9,7 +9,7 @@
 #include "http/monitoring.h"
 #include "io/event_loop.h"
 #include "meta/adoption.h"
-#include "meta/epoch_repair.h"
+#include "meta/epoch_directory.h"
 #include "meta/epoch_services.h"
 #include "meta/recovery.h"
 #include "meta/request_guard.h"
@@ -326,7 +326,7 @@ Task<Result<wire::RecoverReplyT>> MetaService::Recover(wire::RecoverRequestT req
   if (const Status status = co_await MakeMigration().RunForRecovery(); !status)
     co_return std::unexpected(status.error());
   if (request.accepts_loss) {
-    if (const Status status = co_await RestoreLostEpochRecord(*catalog_, *source_); !status)
+    if (const Status status = co_await RestoreLatestEpochRecord(*catalog_, *source_); !status)
       co_return std::unexpected(status.error());
   }
   const Result<std::optional<EpochRecord>> previous = co_await ReadCurrentEpoch(*source_);

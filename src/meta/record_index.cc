@@ -14,32 +14,13 @@ namespace {
 constexpr std::string_view kIndexRoot = "control/index/";
 constexpr const char* kCompletionName = "complete";
 
-std::string GetIndexPrefix(uint64_t epoch_number) {
-  return std::format("{}{}-", kIndexRoot, epoch_number);
-}
-
-uint64_t ParseEpochNumber(std::string_view index_key) {
-  index_key.remove_prefix(kIndexRoot.size());
-  return ParseDecimal(index_key.substr(0, index_key.find('-'))).value_or(0);
-}
-
 std::string GetIndexKey(const EpochRecord& epoch, std::string_view name) {
-  return std::format("{}{}/{}", GetIndexPrefix(epoch.number), epoch.id, name);
+  return std::format("{}{}-{}/{}", kIndexRoot, epoch.number, epoch.id, name);
 }
 
 std::string GetEntryKey(const EpochRecord& epoch, const RecordPath& path) {
   return GetIndexKey(epoch,
                      std::format("{}+{}+{}.{}", path.dataset, path.kind, path.id, path.stage));
-}
-
-std::vector<RecordPath> ParseEntryKeys(const std::vector<std::string>& keys) {
-  std::vector<RecordPath> paths;
-  for (const std::string& key : keys) {
-    std::string name = key.substr(key.rfind('/') + 1);
-    std::ranges::replace(name, '+', '/');
-    if (std::optional<RecordPath> path = ParseRecordPath(name)) paths.push_back(*std::move(path));
-  }
-  return paths;
 }
 
 Task<Status> PutEmptyObject(SourceStore& source, std::string key) {
@@ -57,12 +38,6 @@ Task<Status> AddMissingChecksum(SourceStore& source, const EpochRecord& epoch,
   }
   if (!verified || verified->has_checksum) co_return DiscardValue(verified);
   co_return co_await WriteDatasetRecord(source, path.Format(epoch), verified->record);
-}
-
-Task<Status> CheckEpochIsLatest(SourceStore& source, const EpochRecord& epoch) {
-  const auto ids = co_await ListIndexedEpochIds(source, epoch.number + 1);
-  if (!ids || ids->empty()) co_return DiscardValue(ids);
-  co_return MakeIncompleteSourceError(GetEpochPath(epoch.number + 1));
 }
 
 }  // namespace
@@ -84,12 +59,14 @@ Task<Result<bool>> IsEpochIndexed(SourceStore& source, const EpochRecord& epoch)
   const Result<bool> has_marker = co_await HasObject(source, GetIndexMarkerPath(epoch));
   if (!has_marker.value_or(false)) co_return has_marker;
   // The marker may be that of a discarded epoch with the same number.
-  co_return co_await HasObject(source, GetIndexKey(epoch, kCompletionName));
+  co_return co_await HasObject(source, GetIndexCompletionPath(epoch));
 }
 
-Task<Status> IndexEpoch(SourceStore& source, const EpochRecord& epoch, const DatasetCache& cache) {
+Task<Status> IndexEpoch(SourceStore& source, EpochCatalog& catalog, const DatasetCache& cache) {
+  const EpochRecord& epoch = catalog.epoch();
   auto paths = co_await ListRecoveredPaths(source, epoch);
   if (!paths) co_return DiscardValue(paths);
+  if (Status current = co_await catalog.VerifyEpochIsCurrent(); !current) co_return current;
   const auto keys = co_await ListSourceKeys(source, GetIndexKey(epoch, ""));
   if (!keys) co_return DiscardValue(keys);
   std::erase_if(*paths, [&](const RecordPath& path) {
@@ -102,74 +79,34 @@ Task<Status> IndexEpoch(SourceStore& source, const EpochRecord& epoch, const Dat
         if (!added) co_return added;
         co_return co_await PutEmptyObject(source, GetEntryKey(epoch, path));
       });
-  if (status) status = co_await PutEmptyObject(source, GetIndexKey(epoch, kCompletionName));
+  if (status) status = co_await PutEmptyObject(source, GetIndexCompletionPath(epoch));
   if (status) status = co_await PutEmptyObject(source, GetIndexMarkerPath(epoch));
   co_return status;
 }
 
-Task<Result<std::vector<RecordPath>>> ReadRecordIndex(SourceStore& source,
-                                                      const EpochRecord& epoch) {
-  if (const Status status = co_await CheckEpochIsLatest(source, epoch); !status)
-    co_return std::unexpected(status.error());
-  const Result<bool> is_indexed = co_await HasObject(source, GetIndexMarkerPath(epoch));
-  if (!is_indexed) co_return std::unexpected(is_indexed.error());
-  const std::string prefix = GetIndexKey(epoch, "");
-  const auto keys = co_await ListSourceKeys(source, prefix);
-  if (!keys) co_return std::unexpected(keys.error());
-  if (*is_indexed && !std::ranges::contains(*keys, prefix + kCompletionName))
-    co_return MakeIncompleteSourceError(prefix + kCompletionName);
-  co_return ParseEntryKeys(*keys);
+std::string GetIndexCompletionPath(const EpochRecord& epoch) {
+  return GetIndexKey(epoch, kCompletionName);
 }
 
-Task<Result<std::vector<RecordPath>>> ListIndexEntries(SourceStore& source,
-                                                       const EpochRecord& epoch) {
-  co_return (co_await ListSourceKeys(source, GetIndexKey(epoch, ""))).transform(ParseEntryKeys);
-}
-
-Task<Result<std::vector<RecordPath>>> ListIndexedPaths(SourceStore& source, uint64_t epoch_number) {
-  co_return (co_await ListSourceKeys(source, GetIndexPrefix(epoch_number)))
-      .transform(ParseEntryKeys);
-}
-
-Task<Result<std::vector<std::string>>> ListIndexedEpochIds(SourceStore& source,
-                                                           uint64_t epoch_number) {
-  const std::string prefix = GetIndexPrefix(epoch_number);
-  const auto keys = co_await ListSourceKeys(source, prefix);
-  if (!keys) co_return keys;
-  std::vector<std::string> ids;
-  for (const std::string& key : *keys) {
-    if (key.ends_with(kCompletionName))
-      ids.push_back(key.substr(prefix.size(), key.rfind('/') - prefix.size()));
-  }
-  co_return ids;
-}
-
-Task<Result<std::vector<std::string>>> ListForeignCompletions(SourceStore& source) {
-  std::vector<std::string> keys;
-  const auto select_keys = [&](std::vector<SourceObject> page) -> Task<Status> {
+Task<Status> ForEachIndexObject(
+    SourceStore& source,
+    std::function<void(const EpochRecord&, const std::optional<RecordPath>&)> visit) {
+  const auto visit_page = [&](std::vector<SourceObject> page) -> Task<Status> {
     for (const SourceObject& object : page) {
-      if (!object.key.ends_with(kCompletionName)) continue;
-      const Result<EpochRecord> epoch = co_await ReadSourceRecord<EpochRecord>(
-          source, GetEpochPath(ParseEpochNumber(object.key)));
-      // A recovery needs no record of an earlier epoch.
-      if (!epoch && epoch.error().IsRetryable()) co_return DiscardValue(epoch);
-      if (epoch && object.key != GetIndexKey(*epoch, kCompletionName)) keys.push_back(object.key);
+      std::string key = object.key.substr(kIndexRoot.size());
+      const size_t id_offset = key.find('-') + 1;
+      const size_t name_offset = key.find('/') + 1;
+      if (id_offset == 0 || name_offset <= id_offset) continue;
+      const EpochRecord epoch{.number = ParseDecimal(key.substr(0, id_offset - 1)).value_or(0),
+                              .id = key.substr(id_offset, name_offset - id_offset - 1)};
+      key.erase(0, name_offset);
+      std::ranges::replace(key, '+', '/');
+      const std::optional<RecordPath> path = ParseRecordPath(key);
+      if (path || key == kCompletionName) visit(epoch, path);
     }
     co_return {};
   };
-  const Status status = co_await ForEachSourcePage(source, std::string(kIndexRoot), select_keys);
-  co_return status.transform([&] { return std::move(keys); });
-}
-
-Task<Status> CheckSourceHasOneHistory(SourceStore& source) {
-  const Result<std::vector<std::string>> keys = co_await ListForeignCompletions(source);
-  if (!keys || keys->empty()) co_return DiscardValue(keys);
-  co_return MakeError(
-      ErrorCode::kConflict,
-      "the source has two epochs with the number {}, as {:?} shows, so it mixes backups from "
-      "before and after a restore: delete the abandoned epochs from control/epochs and "
-      "control/index, or use the highest one with `tidepool recover --accept-loss`",
-      ParseEpochNumber(keys->front()), keys->front());
+  co_return co_await ForEachSourcePage(source, std::string(kIndexRoot), visit_page);
 }
 
 std::unexpected<Error> MakeIncompleteSourceError(const std::string& key) {

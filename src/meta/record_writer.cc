@@ -1,7 +1,6 @@
 #include "meta/record_writer.h"
 
 #include <algorithm>
-#include <array>
 #include <optional>
 #include <ranges>
 #include <utility>
@@ -221,10 +220,7 @@ Task<Status> RecordWriter::WriteChanges(const std::string& dataset, const Change
       co_await ForEachConcurrently(writes.size(), kSourceRecordConcurrency,
                                    [&](size_t index) { return std::move(writes[index]); });
   if (!status) co_return status;
-  std::array steps = {stamps_.AdvanceStamp(), IndexUnlessFull(source_, catalog_.epoch(), paths)};
-  const Status stamped = co_await ForEachConcurrently(
-      steps.size(), steps.size(), [&](size_t index) { return std::move(steps[index]); });
-  if (!stamped) co_return stamped;
+  if (Status stamped = co_await stamps_.AdvanceStamp(); !stamped) co_return stamped;
   // The records may have been written to another disk than the stamp.
   const Status found = co_await ForEachConcurrently(
       paths.size(), kSourceRecordConcurrency, [&](size_t index) -> Task<Status> {
@@ -233,7 +229,8 @@ Task<Status> RecordWriter::WriteChanges(const std::string& dataset, const Change
       });
   if (!found) co_return found;
   // The catalog cannot show this, because it may have been rolled back to before a recovery.
-  co_return co_await catalog_.VerifyEpochIsCurrent();
+  if (Status current = co_await catalog_.VerifyEpochIsCurrent(); !current) co_return current;
+  co_return co_await IndexUnlessFull(source_, catalog_.epoch(), paths);
 }
 
 Task<Status> RecordWriter::WriteVersion(std::string dataset, VersionRecord version) {

@@ -1,7 +1,6 @@
 #include "meta/recovery.h"
 
 #include <algorithm>
-#include <array>
 #include <format>
 #include <map>
 #include <ranges>
@@ -12,6 +11,7 @@
 #include "control/protocol.h"
 #include "http/syntax.h"
 #include "meta/draft_service.h"
+#include "meta/epoch_merge.h"
 #include "meta/membership.h"
 #include "meta/number_range.h"
 #include "meta/record_index.h"
@@ -23,11 +23,15 @@
 namespace tidepool {
 namespace {
 
-// Copies the source records of one epoch to the next, and derives the catalog's entries from them.
+// Copies the source records to the next epoch, and derives the catalog's entries from them.
 class CatalogBuilder {
  public:
-  CatalogBuilder(SourceStore& source, EpochRecord old_epoch, EpochRecord new_epoch)
-      : source_(source), old_epoch_(std::move(old_epoch)), new_epoch_(std::move(new_epoch)) {}
+  CatalogBuilder(SourceStore& source, EpochRecord old_epoch, EpochRecord new_epoch,
+                 bool accepts_loss)
+      : source_(source),
+        old_epoch_(std::move(old_epoch)),
+        new_epoch_(std::move(new_epoch)),
+        accepts_loss_(accepts_loss) {}
 
   // Precedes every read of a record. See GetRecoveryMarkerPath.
   Task<Status> MarkDisk() {
@@ -39,83 +43,83 @@ class CatalogBuilder {
     co_return MakeError(ErrorCode::kUnavailable, "the source's epoch changed during the recovery");
   }
 
-  // Copies the records that no earlier call has copied. `old_datasets` has the catalog of the old
-  // epoch, or is null.
-  Task<Status> CopyRecords(const DatasetCache* old_datasets = nullptr) {
-    const auto paths = co_await ListRecoveredPaths(source_, old_epoch_);
-    if (!paths) co_return std::unexpected(paths.error());
-    co_return co_await ForEachConcurrently(
-        paths->size(), kSourceRecordConcurrency,
-        [&](size_t index) { return CopyRecord((*paths)[index], old_datasets); });
+  // Reads the index, which must precede the records, because the old epoch may still add to both.
+  Task<Status> ListDirectories() {
+    auto directories =
+        co_await (accepts_loss_ ? ListEpochDirectories(source_, old_epoch_) : ListEpochs(source_));
+    if (!directories) co_return DiscardValue(directories);
+    directories_ = *std::move(directories);
+    if (!directories_.empty() && directories_.front().epoch.id == old_epoch_.id) co_return {};
+    const uint64_t number = directories_.empty() ? 0 : directories_.front().epoch.number;
+    co_return MakeIncompleteSourceError(GetEpochPath(std::max(number, old_epoch_.number)));
   }
 
-  // Follows CopyRecords(). A deletion or release of `indexed_paths` whose record the source lacks
-  // does not apply, because the pin or commit that preceded it may be lost too. This writes the
-  // records that prevent the superseded state from deleting a version or hiding a later pin.
-  Task<Status> ReplaceLostRecords(const std::vector<RecordPath>& indexed_paths) {
-    std::map<std::string, std::pair<RecordPath, DatasetRecord>> replacements;  // By source key.
-    const auto add_replacement = [&](const std::string& dataset, const DatasetRecord& record) {
-      const RecordPath path =
-          std::visit([&](const auto& value) { return GetRecordPath(dataset, value); }, record);
-      replacements[path.Format(new_epoch_)] = {path, record};
-    };
-    for (const RecordPath& path : indexed_paths) {
-      if (const std::optional<DatasetRecord> record = MakeReplacement(path))
-        add_replacement(path.dataset, *record);
-      if (!IsLostPin(path, indexed_paths)) continue;
-      // The index does not name the pin's version, so it may be any deleted one.
-      for (const VersionRecord& version : GetCopies<VersionRecord>(path.dataset)) {
-        if (version.state != VersionState::kDeleted) continue;
-        const std::string id = std::format("{:016}{:016}", new_epoch_.number, version.number);
-        add_replacement(path.dataset, NamedPinRecord{.id = id,
-                                                     .state = NamedPinState::kActive,
-                                                     .name = "recovered-" + id,
-                                                     .version = version.number,
-                                                     .created_at_ms = version.published_at_ms});
+  // `highest_number` is that of the replaced catalog.
+  Task<Status> StartNumberRange(uint64_t highest_number, Random& random) {
+    if (Status status = co_await ListOldRecords(); !status) co_return status;
+    for (const EpochDirectory& directory : directories_) {
+      highest_number = std::max(highest_number, directory.epoch.first_version);
+      for (const RecordStages* stages : {&directory.records, &directory.entries}) {
+        for (const RecordPath& path : stages->ListPaths()) {
+          if (path.kind != NamedPinRecord::kKind)
+            highest_number = std::max(highest_number, ParseDecimal(path.id).value_or(0));
+        }
       }
     }
-    for (const auto& [key, replacement] : replacements) {
-      const auto& [path, record] = replacement;
-      records_[{path.dataset, path.kind, path.id}] = {path.stage, record};
-      if (Status status = co_await WriteDatasetRecord(source_, key, record); !status)
-        co_return status;
-    }
+    new_epoch_.first_version = DrawFirstVersion(highest_number, random);
     co_return {};
+  }
+
+  Task<Status> ListOldRecords() {
+    const auto paths = co_await ListRecoveredPaths(source_, old_epoch_);
+    if (!paths) co_return DiscardValue(paths);
+    for (const RecordPath& path : *paths) directories_.front().records.Add(path);
+    co_return {};
+  }
+
+  // Makes the new epoch's directory equal to the merge of the listed records. `old_datasets` has
+  // the catalog of the old epoch, or is null.
+  Task<Status> CopyRecords(const DatasetCache* old_datasets = nullptr) {
+    Result<MergedRecords> merged = co_await merger_.Merge(
+        std::span(directories_).first(accepts_loss_ ? directories_.size() : 1), new_epoch_,
+        old_datasets);
+    if (!merged) co_return DiscardValue(merged);
+    std::vector<std::pair<std::string, const DatasetRecord*>> writes;
+    std::vector<std::string> stale_keys;
+    const auto get_key = [&](const RecordId& id, const DatasetRecord& record) {
+      return GetPathOfRecord(id.front(), record).Format(new_epoch_);
+    };
+    const auto encode = [](const DatasetRecord& record) {
+      return std::visit([](const auto& value) { return EncodeRecord(value); }, record);
+    };
+    for (const auto& [id, record] : merged->records) {
+      const auto copy = copies_.records.find(id);
+      if (copy == copies_.records.end() || encode(copy->second) != encode(record))
+        writes.emplace_back(get_key(id, record), &record);
+    }
+    for (const auto& [id, record] : copies_.records) {
+      if (!merged->Contains(GetPathOfRecord(id.front(), record)))
+        stale_keys.push_back(get_key(id, record));
+    }
+    Status status =
+        co_await ForEachConcurrently(writes.size(), kSourceRecordConcurrency, [&](size_t index) {
+          return WriteDatasetRecord(source_, writes[index].first, *writes[index].second);
+        });
+    if (status) status = co_await DeleteKeys(stale_keys);
+    copies_ = *std::move(merged);
+    co_return status;
   }
 
   Task<Status> DeleteCopies() {
     std::ignore = co_await source_.Delete(GetRecoveryMarkerPath(new_epoch_));
     const auto keys = co_await ListSourceKeys(source_, GetDatasetRecordsPrefix(new_epoch_));
     if (!keys) co_return std::unexpected(keys.error());
-    co_return co_await ForEachConcurrently(
-        keys->size(), kSourceRecordConcurrency, [&](size_t index) -> Task<Status> {
-          co_return DiscardValue(co_await source_.Delete((*keys)[index]));
-        });
-  }
-
-  // A later stage counts too.
-  [[nodiscard]] bool HasCopied(const RecordPath& path) const {
-    const auto entry = records_.find({path.dataset, path.kind, path.id});
-    return entry != records_.end() && entry->second.stage >= path.stage;
-  }
-
-  void StartNumberRange(uint64_t highest_number, const std::vector<RecordPath>& indexed_paths,
-                        Random& random) {
-    for (const RecordPath& path : indexed_paths) {
-      if (path.kind != NamedPinRecord::kKind)
-        highest_number = std::max(highest_number, ParseDecimal(path.id).value_or(0));
-    }
-    for (const auto& [dataset, kind, id] : records_ | std::views::keys) {
-      if (kind != NamedPinRecord::kKind)
-        highest_number = std::max(highest_number, ParseDecimal(id).value_or(0));
-    }
-    new_epoch_.first_version =
-        DrawFirstVersion(std::max(highest_number, old_epoch_.first_version), random);
+    co_return co_await DeleteKeys(*keys);
   }
 
   void BuildEntries() {
-    for (const auto& [key, copied] : records_)
-      std::visit([&](const auto& record) { AddRecord(key.front(), record); }, copied.record);
+    for (const auto& [id, copy] : copies_.records)
+      std::visit([&](const auto& record) { AddRecord(id.front(), record); }, copy);
     for (const auto& [dataset, head] : heads_)
       entries_.push_back({GetDatasetHeadKey(dataset), EncodeRecord(head)});
     entries_.push_back({kMemberHeadKey, EncodeRecord(MakeInitialMemberHead(new_epoch_.number))});
@@ -127,74 +131,17 @@ class CatalogBuilder {
 
   [[nodiscard]] const EpochRecord& old_epoch() const { return old_epoch_; }
   [[nodiscard]] const EpochRecord& new_epoch() const { return new_epoch_; }
+  [[nodiscard]] const std::vector<EpochDirectory>& directories() const { return directories_; }
+  [[nodiscard]] const MergedRecords& copies() const { return copies_; }
   [[nodiscard]] const std::vector<CatalogEntry>& entries() const { return entries_; }
   [[nodiscard]] const wire::RecoverReplyT& report() const { return report_; }
 
  private:
-  struct CopiedRecord {
-    int stage = 0;
-    DatasetRecord record;
-  };
-
-  Task<Status> CopyRecord(const RecordPath& path, const DatasetCache* old_datasets) {
-    if (HasCopied(path)) co_return {};
-    const DatasetStatePtr state =
-        old_datasets == nullptr ? nullptr : old_datasets->GetState(path.dataset);
-    const Result<VerifiedRecord> verified =
-        co_await ReadVerifiedRecord(source_, old_epoch_, path, state);
-    if (!verified) co_return std::unexpected(verified.error());
-    records_[{path.dataset, path.kind, path.id}] = {path.stage, verified->record};
-    co_return co_await WriteDatasetRecord(source_, path.Format(new_epoch_), verified->record);
-  }
-
-  // Returns whether `path` is of a pin that has no record, and no release in `indexed_paths`.
-  [[nodiscard]] bool IsLostPin(RecordPath path,
-                               const std::vector<RecordPath>& indexed_paths) const {
-    if (path.kind != NamedPinRecord::kKind || HasCopied(path)) return false;
-    path.stage = std::to_underlying(NamedPinState::kReleased);
-    return !std::ranges::contains(indexed_paths, path);
-  }
-
-  [[nodiscard]] std::optional<DatasetRecord> MakeReplacement(const RecordPath& path) const {
-    if (HasCopied(path)) return std::nullopt;
-    // Only the setting that keeps all versions cannot delete more than the lost one.
-    if (path.kind == RetentionRecord::kKind)
-      return RetentionRecord{.sequence = ParseDecimal(path.id).value_or(0)};
-    const auto entry = records_.find({path.dataset, path.kind, path.id});
-    if (entry == records_.end()) return std::nullopt;
-    if (const auto* pin = std::get_if<NamedPinRecord>(&entry->second.record)) {
-      NamedPinRecord replacement = *pin;
-      const VersionRecord collected{.number = pin->version, .state = VersionState::kCollecting};
-      if (HasCopied(GetRecordPath(path.dataset, collected))) {
-        replacement.state = NamedPinState::kReleased;
-        return replacement;
-      }
-      const auto has_same_name = [&](const NamedPinRecord& other) {
-        return other.id != pin->id && other.name == pin->name && !other.IsTombstone();
-      };
-      if (std::ranges::none_of(GetCopies<NamedPinRecord>(path.dataset), has_same_name))
-        return std::nullopt;
-      replacement.name = "recovered-" + pin->id;
-      return replacement;
-    }
-    VersionRecord version = std::get<VersionRecord>(entry->second.record);
-    version.state = static_cast<VersionState>(path.stage);
-    if (version.state >= VersionState::kCollecting) return version;  // Its blobs may be deleted.
-    // The version is visible again, so a retention would delete an additional one.
-    const std::vector<RetentionRecord> settings = GetCopies<RetentionRecord>(path.dataset);
-    if (settings.empty()) return std::nullopt;
-    return RetentionRecord{.sequence = settings.back().sequence};
-  }
-
-  // Returns them in the order of their ids.
-  template <typename Record>
-  [[nodiscard]] std::vector<Record> GetCopies(const std::string& dataset) const {
-    std::vector<Record> copies;
-    for (auto entry = records_.lower_bound({dataset, std::string(Record::kKind), ""});
-         entry != records_.end() && entry->first[0] == dataset && entry->first[1] == Record::kKind;
-         ++entry)
-      copies.push_back(std::get<Record>(entry->second.record));
-    return copies;
+  Task<Status> DeleteKeys(const std::vector<std::string>& keys) {
+    co_return co_await ForEachConcurrently(
+        keys.size(), kSourceRecordConcurrency, [&](size_t index) -> Task<Status> {
+          co_return DiscardValue(co_await source_.Delete(keys[index]));
+        });
   }
 
   void AddRecord(const std::string& dataset, VersionRecord version) {
@@ -233,7 +180,10 @@ class CatalogBuilder {
   SourceStore& source_;
   EpochRecord old_epoch_;
   EpochRecord new_epoch_;
-  std::map<std::array<std::string, 3>, CopiedRecord> records_;  // By dataset, kind and id.
+  bool accepts_loss_;
+  std::vector<EpochDirectory> directories_;  // That of `old_epoch_` is first.
+  EpochMerger merger_{source_};
+  MergedRecords copies_;
   std::map<std::string, DatasetHead> heads_;
   std::set<std::string> visible_datasets_;
   std::vector<CatalogEntry> entries_;
@@ -309,11 +259,22 @@ Task<std::unexpected<Error>> ExplainRefusal(Catalog& catalog, const CatalogEntry
   co_return MakeError(ErrorCode::kUnavailable, "the catalog changed during the recovery");
 }
 
-Task<Status> CheckNoRecordIsMissing(const CatalogComparison& comparison,
-                                    const std::vector<RecordPath>& indexed_paths) {
-  const auto indexed = std::ranges::find_if_not(indexed_paths, comparison.has_record);
-  if (indexed != indexed_paths.end())
-    co_return MakeIncompleteSourceError(indexed->Format(comparison.epoch));
+// Fails unless `directory` alone has every acknowledged record. `has_marker` is whether the source
+// had the marker of a complete index before that index was read.
+Task<Status> CheckNoRecordIsMissing(const EpochDirectory& directory, bool has_marker,
+                                    const CatalogComparison& comparison) {
+  if (directory.is_branch && !comparison.is_same_epoch) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "the source has two epochs with one number, so it mixes backups from "
+                        "before and after a restore: merge them with `tidepool recover "
+                        "--accept-loss`");
+  }
+  if (has_marker && !directory.is_indexed)
+    co_return MakeIncompleteSourceError(GetIndexCompletionPath(directory.epoch));
+  for (const RecordPath& entry : directory.entries.ListPaths()) {
+    if (!directory.records.Contains(entry))
+      co_return MakeIncompleteSourceError(entry.Format(directory.epoch));
+  }
   const Result<std::optional<RecordPath>> missing = co_await comparison.FindMissingRecord();
   co_return missing.and_then([&](const std::optional<RecordPath>& path) -> Status {
     if (path) return MakeIncompleteSourceError(path->Format(comparison.epoch));
@@ -322,11 +283,11 @@ Task<Status> CheckNoRecordIsMissing(const CatalogComparison& comparison,
 }
 
 // The recovery erases the drafts. A version that the source has lost may be published again.
-Task<Status> SaveTokensOfCopiedVersions(SourceStore& source, const CatalogBuilder& builder,
+Task<Status> SaveTokensOfCopiedVersions(SourceStore& source, const MergedRecords& copies,
                                         const DatasetState& state) {
   DatasetState copied = state;
   for (const VersionRecord& version : state.GetRecords<VersionRecord>()) {
-    if (!builder.HasCopied(GetRecordPath(state.name, VersionRecord{.number = version.number})))
+    if (!copies.Contains(GetRecordPath(state.name, VersionRecord{.number = version.number})))
       copied.SetRecord<VersionRecord>(version.GetId(), nullptr);
   }
   co_return co_await SaveUsedTokens(source, copied);
@@ -346,10 +307,10 @@ uint64_t FindHighestNumber(const CatalogEntry& stored, const std::vector<Dataset
 Task<Status> PrepareRecovery(CatalogClient& catalog, SourceStore& source, CatalogBuilder& builder,
                              Random& random, const CatalogEntry& stored, bool accepts_loss) {
   if (Status marked = co_await builder.MarkDisk(); !marked) co_return marked;
-  // It is read before the records, because the old epoch may still add to both.
-  const auto read_index = accepts_loss ? ListIndexEntries : ReadRecordIndex;
-  const auto indexed_paths = co_await read_index(source, builder.old_epoch());
-  if (!indexed_paths) co_return std::unexpected(indexed_paths.error());
+  const Result<bool> has_marker =
+      co_await HasObject(source, GetIndexMarkerPath(builder.old_epoch()));
+  if (!has_marker) co_return DiscardValue(has_marker);
+  if (Status listed = co_await builder.ListDirectories(); !listed) co_return listed;
   DatasetCache old_datasets(catalog);
   const Result<std::vector<DatasetStatePtr>> old_states = co_await old_datasets.ReadAllStates();
   // A damaged catalog must not prevent its own replacement.
@@ -359,26 +320,25 @@ Task<Status> PrepareRecovery(CatalogClient& catalog, SourceStore& source, Catalo
   const bool is_same_epoch =
       DecodeRecord<ClusterRecord>(stored.value).value_or(ClusterRecord()).epoch ==
       builder.old_epoch();
-  Status status;
-  if (!is_same_epoch && !accepts_loss) status = co_await CheckSourceHasOneHistory(source);
-  if (status) status = co_await builder.CopyRecords(is_same_epoch ? &old_datasets : nullptr);
-  if (status && accepts_loss) status = co_await builder.ReplaceLostRecords(*indexed_paths);
-  if (GetErrorCode(status) == ErrorCode::kStorageFull)
-    co_return AddContext(status.error(),
-                         "a recovery needs space for a copy of the source's records");
+  Status status = co_await builder.StartNumberRange(FindHighestNumber(stored, states), random);
+  const EpochDirectory& directory = builder.directories().front();
   const CatalogComparison comparison{
       .catalog = catalog,
       .states = states,
       .source = source,
       .epoch = builder.old_epoch(),
       .is_same_epoch = is_same_epoch,
-      .has_record = std::bind_front(&CatalogBuilder::HasCopied, &builder)};
-  if (status && !accepts_loss) status = co_await CheckNoRecordIsMissing(comparison, *indexed_paths);
+      .has_record = std::bind_front(&RecordStages::Contains, &directory.records)};
+  if (status && !accepts_loss)
+    status = co_await CheckNoRecordIsMissing(directory, *has_marker, comparison);
+  if (status) status = co_await builder.CopyRecords(is_same_epoch ? &old_datasets : nullptr);
+  if (GetErrorCode(status) == ErrorCode::kStorageFull)
+    co_return AddContext(status.error(),
+                         "a recovery needs space for a copy of the source's records");
   for (const DatasetStatePtr& state : states) {
     if (status && is_same_epoch)
-      status = co_await SaveTokensOfCopiedVersions(source, builder, *state);
+      status = co_await SaveTokensOfCopiedVersions(source, builder.copies(), *state);
   }
-  builder.StartNumberRange(FindHighestNumber(stored, states), *indexed_paths, random);
   co_return status;
 }
 
@@ -458,13 +418,6 @@ std::unexpected<Error> MakeAbandonedRosterError(const RosterStore& roster) {
                    roster.current().header.epoch_number);
 }
 
-// The recovery has chosen a history. After a failure, the next one may have to confirm it again.
-Task<> DeleteForeignCompletions(SourceStore& source) {
-  const Result<std::vector<std::string>> keys = co_await ListForeignCompletions(source);
-  for (const std::string& key : keys.value_or(std::vector<std::string>()))
-    std::ignore = co_await source.Delete(key);
-}
-
 }  // namespace
 
 Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaConfig& config,
@@ -496,7 +449,7 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   const bool is_roster_abandoned = old_header.epoch_number > new_epoch->number;
   if (is_roster_abandoned && !request.accepts_loss)
     co_return co_await ExplainRefusal(catalog, *stored, MakeAbandonedRosterError(roster).error());
-  CatalogBuilder builder(source, *old_epoch, *new_epoch);
+  CatalogBuilder builder(source, *old_epoch, *new_epoch, request.accepts_loss);
   status =
       co_await PrepareRecovery(catalog, source, builder, random, *stored, request.accepts_loss);
   if (status) status = co_await KeepPinHolders(takeover, *stored, roster);
@@ -521,6 +474,7 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
 
   // No catalog acknowledges a change in the old epoch after this, so its records are complete.
   status = co_await ClaimNextEpoch(takeover, roster, old_header);
+  if (status) status = co_await builder.ListOldRecords();
   if (status) status = co_await builder.CopyRecords();
   if (!status) co_return std::unexpected(status.error());
   co_await takeover.WaitForLeases(roster.current().header);
@@ -531,7 +485,7 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   }
   const Result<EpochRecord> epoch = co_await EstablishEpoch(catalog, source, random);
   if (!epoch) co_return std::unexpected(epoch.error());
-  co_await DeleteForeignCompletions(source);
+  co_await EraseBranchMarks(source, builder.directories());
   co_return builder.report();
 }
 

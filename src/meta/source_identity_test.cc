@@ -421,7 +421,7 @@ TEST_F(SourceIdentityTest, BackupWithTwoHistoriesIsRefusedUntilOneIsDeleted) {
 
   const Result<RecoveryReport> report = Run(second.Recover());
   ASSERT_THAT(report, FailsWith(ErrorCode::kConflict));
-  EXPECT_THAT(report.error().message, HasSubstr("two epochs with the number 2"));
+  EXPECT_THAT(report.error().message, HasSubstr("two epochs with one number"));
   for (const std::string& key : added_keys) {
     if (key.starts_with("control/index/") || key.starts_with("control/epochs/"))
       Require(source->Delete(key));

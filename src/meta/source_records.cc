@@ -128,10 +128,18 @@ Task<Result<std::vector<std::string>>> ListSourceKeys(SourceStore& source, std::
   co_return status.transform([&] { return std::move(keys); });
 }
 
+Task<Result<std::vector<std::string>>> ListEpochPaths(SourceStore& source) {
+  Result<std::vector<std::string>> keys = co_await ListSourceKeys(source, kEpochsPrefix);
+  if (keys)
+    std::erase_if(*keys,
+                  [](const std::string& key) { return key.starts_with(kIndexMarkerPrefix); });
+  co_return keys;
+}
+
 Task<Result<std::optional<EpochRecord>>> ReadCurrentEpoch(SourceStore& source) {
-  const Result<std::vector<std::string>> keys = co_await ListSourceKeys(source, kEpochsPrefix);
+  const Result<std::vector<std::string>> keys = co_await ListEpochPaths(source);
   if (!keys) co_return std::unexpected(keys.error());
-  if (keys->empty() || keys->back().starts_with(kIndexMarkerPrefix)) co_return std::nullopt;
+  if (keys->empty()) co_return std::nullopt;
   const Result<EpochRecord> epoch = co_await ReadSourceRecord<EpochRecord>(source, keys->back());
   if (epoch && (epoch->cluster_id.empty() || epoch->id.empty() ||
                 GetEpochPath(epoch->number) != keys->back())) {

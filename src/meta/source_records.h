@@ -56,6 +56,8 @@ Task<Status> ForEachSourcePage(SourceStore& source, std::string prefix,
 Task<Result<std::vector<std::string>>> ListSourceKeys(SourceStore& source, std::string prefix,
                                                       std::string start_after = {});
 
+// Returns the keys of the epoch records, in the order of their numbers.
+Task<Result<std::vector<std::string>>> ListEpochPaths(SourceStore& source);
 // Returns nothing if the source has never belonged to a cluster.
 Task<Result<std::optional<EpochRecord>>> ReadCurrentEpoch(SourceStore& source);
 

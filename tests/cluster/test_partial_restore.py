@@ -132,7 +132,6 @@ def test_previous_epoch_restores_a_backup_that_was_taken_during_a_recovery(clust
     shutil.rmtree(source / "control" / json.loads(epoch_path.read_text())["id"])
     cluster.run("recover", exit_code=5)
 
-    epoch_path.unlink()
     cluster.run("recover", "--accept-loss")
 
     assert_model_is_intact(cluster)
@@ -173,7 +172,7 @@ def recover_before_records_arrive(cluster, source, pattern):
         path.write_bytes(content)
 
 
-def test_reserved_number_is_no_copy_of_a_version_record(cluster, source):
+def test_accept_loss_restores_a_late_record_without_the_latest_epoch_record(cluster, source):
     recover_before_records_arrive(cluster, source, "*3.1")
     (source / "control/epochs/000000000002").unlink()
 
@@ -183,22 +182,14 @@ def test_reserved_number_is_no_copy_of_a_version_record(cluster, source):
 
 
 @pytest.mark.parametrize(
-    ("pattern", "change", "selected_epoch", "expected_versions"),
-    [
-        ("*3.1", "version", 2, [2]),
-        ("*[23].1", "version", 2, []),
-        ("*[23].1", "version", 1, [2, 3]),
-        ("*3.1", "pin", 2, [2]),
-        ("*3.1", "retention", 1, [2, 3]),
-    ],
+    ("pattern", "change"),
+    [("*3.1", "version"), ("*[23].1", "version"), ("*3.1", "pin"), ("*3.1", "retention")],
 )
-def test_accept_loss_refuses_to_select_one_of_two_diverged_epochs(
-    cluster, source, tmp_path, pattern, change, selected_epoch, expected_versions
-):
+def test_accept_loss_merges_two_diverged_epochs(cluster, source, pattern, change):
     recover_before_records_arrive(cluster, source, pattern)
+    contents = {2: b"2", 3: b"3"}
     if change == "version":
-        number = cluster.publish("model", {"weights": b"4"})
-        expected_versions = expected_versions + [number] * (selected_epoch == 2)
+        contents[cluster.publish("model", {"weights": b"4"})] = b"4"
     elif change == "pin":
         cluster.run("pin", "create", "model@2", "production")
     else:
@@ -207,12 +198,11 @@ def test_accept_loss_refuses_to_select_one_of_two_diverged_epochs(
     cluster.start()
     (source / "control/epochs/000000000002").unlink()
 
-    message = cluster.run("recover", "--accept-loss", exit_code=5).stderr
-
-    (prefix,) = re.findall(rf'"(control/[^"]+)"[a-z ]+ from epoch {selected_epoch}', message)
-    (source / prefix).rename(tmp_path / "abandoned")
     cluster.run("recover", "--accept-loss")
-    assert cluster.list_versions("model") == expected_versions
+
+    assert cluster.list_versions("model") == list(contents)
+    for number, content in contents.items():
+        assert cluster.run("cat", f"model@{number}/weights").stdout == content
     if change == "pin":
         assert cluster.run("cat", "model/weights", "--pin", "production").stdout == b"2"
 
@@ -541,7 +531,6 @@ def test_collected_version_without_any_trace_is_refused(cluster, source, tmp_pat
     assert cluster.download("model", tmp_path / "output") == {"weights": b"3", "log": b"0"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="epoch 2's deletions are ignored")
 def test_previous_epoch_restores_no_version_that_its_successor_collected(cluster, source):
     cluster.run("recover")
     wait_for_index(source, epoch_number=2)
@@ -578,14 +567,13 @@ def test_accept_loss_discards_no_retention_setting_with_a_reused_sequence(cluste
         path.write_bytes(content)
     (source / "control/epochs/000000000002").unlink()
 
-    is_refused = cluster.run("recover", "--accept-loss", exit_code=None).returncode == 5
+    cluster.run("recover", "--accept-loss")
 
-    if not is_refused:
-        cluster.publish("model", {"weights": b"4"})
-        assert cluster.list_versions("model") == [2, 3, 4]
+    number = cluster.publish("model", {"weights": b"4"})
+    assert cluster.list_versions("model") == [2, 3, number]
+    assert cluster.run("cat", "model/weights", "--pin", "late").stdout == b"3"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a generated pin counts as new")
 def test_recovered_pin_does_not_prevent_the_use_of_the_previous_epoch(cluster, source, tmp_path):
     finish_background_writes(cluster, source, epoch_number=1)
     erase_catalog(cluster)
@@ -597,9 +585,8 @@ def test_recovered_pin_does_not_prevent_the_use_of_the_previous_epoch(cluster, s
     (tmp_path / "late").rename(record_path)
     (source / "control/epochs/000000000002").unlink()
 
-    result = cluster.run("recover", "--accept-loss", exit_code=None)
+    cluster.run("recover", "--accept-loss")
 
-    assert result.returncode == 0, result.stderr
     assert_model_is_intact(cluster)
 
 

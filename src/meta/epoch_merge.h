@@ -1,0 +1,51 @@
+// Decides which records a new epoch starts with.
+//
+// Each record comes from the latest epoch that has it. An earlier epoch's deletion, release or
+// retention setting may have been refused, or superseded by a restore, so an earlier epoch only
+// adds: it never removes a version or a pin. What is uncertain is kept, by a pin "recovered-ID" or
+// by a retention of all versions.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "meta/dataset_cache.h"
+#include "meta/epoch_directory.h"
+#include "meta/record_verification.h"
+
+namespace tidepool {
+
+struct MergedRecords {
+  // A later stage counts too.
+  [[nodiscard]] bool Contains(const RecordPath& path) const;
+
+  std::map<RecordId, DatasetRecord> records;
+  // The source key of an uncollected version or an active pin that the first directory lacks.
+  std::optional<std::string> added_key;
+};
+
+RecordPath GetPathOfRecord(const std::string& dataset, const DatasetRecord& record);
+
+// Reads each record once, however often it merges.
+class EpochMerger {
+ public:
+  explicit EpochMerger(SourceStore& source) : source_(source) {}
+
+  // `directories` are the latest epoch's and any earlier ones, in that order. `catalog` is that of
+  // the first, or null. A record that the index names and no directory has counts as lost.
+  Task<Result<MergedRecords>> Merge(std::span<const EpochDirectory> directories,
+                                    const EpochRecord& new_epoch, const DatasetCache* catalog);
+
+ private:
+  SourceStore& source_;
+  std::map<std::string, DatasetRecord> records_by_key_;
+};
+
+// Returns the key of an uncollected version or an active pin that `recover --accept-loss` would add
+// to `epoch`.
+Task<Result<std::optional<std::string>>> FindUnmergedRecord(SourceStore& source,
+                                                            const EpochRecord& epoch);
+
+}  // namespace tidepool
