@@ -81,8 +81,8 @@ Task<Status> AdoptInheritedData(ServiceContext& context, wire::AdoptRequestT req
   if (*unmerged_key) {
     co_return MakeError(ErrorCode::kConflict,
                         "cannot adopt, because the catalog lacks {:?} of another epoch: merge it "
-                        "with `tidepool recover --accept-loss`, or delete that epoch's directory "
-                        "to abandon its records",
+                        "with `tidepool recover --accept-loss`, or delete that object if it is of "
+                        "a change that a recovery has interrupted",
                         **unmerged_key);
   }
   const AdoptionRecord adoption{context.epoch().id, *std::move(suffixes)};

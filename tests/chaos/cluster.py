@@ -6,6 +6,7 @@ import functools
 import http.client
 import os
 import random
+import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -42,10 +43,24 @@ class HostClient:
             Recorder(cluster.directories.history, self.worker),
         ).result()
         self.library = self._client.library
+        self._cluster = cluster
 
     def start_call(self, function, *arguments, **options):
         """Starts a blocking call on the host, and returns its future."""
         return asyncio.wrap_future(self._executor.submit(function, *arguments, **options))
+
+    async def recover_catalog(self):
+        await self.start_call(self._client.recover_catalog)
+        await self.adopt_inherited_data()
+
+    async def adopt_inherited_data(self):
+        """Abandons the late records of the commits and pins that a recovery has refused."""
+        while key := await self.start_call(self._client.adopt_inherited_data):
+            path = self._cluster.get_directory(self._cluster.source) / "tidepool" / key
+            if path.is_dir():  # An object of MinIO.
+                shutil.rmtree(path)
+            else:
+                path.unlink()
 
     def __getattr__(self, name):
         """Returns the method of the RecordedClient as a function that returns a future."""

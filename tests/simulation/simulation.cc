@@ -75,21 +75,29 @@ Task<Status> DeleteEverything(MetaClient& meta) {
   co_return status;
 }
 
-Task<Result<CollectionReport>> AdoptAndCollect(MetaClient& meta) {
+Task<Result<CollectionReport>> AdoptAndCollect(Oracle& oracle, MetaClient& meta) {
   const auto cluster_status = co_await meta.GetClusterStatus();
   if (!cluster_status) co_return std::unexpected(cluster_status.error());
   const Status adopted = co_await meta.AdoptInheritedData(cluster_status->epoch_id);
+  if (!adopted && adopted.error().message.contains("--accept-loss")) {
+    // A change that a recovery has refused has written its record late. The caller tries again.
+    const auto report = co_await meta.Recover(/*accepts_loss=*/true);
+    if (!report) co_return AddContext(report.error(), "merge");
+    oracle.RecordEvent("merge");
+    if (report->version_count != 0) oracle.ReportViolation("a merge has made a version visible");
+    std::ignore = co_await DeleteEverything(meta);
+  }
   if (!adopted) co_return AddContext(adopted.error(), "adopt");
   co_return co_await meta.CollectGarbage(/*is_dry_run=*/false);
 }
 
-Task<Status> WaitForCollection(Cluster& cluster, MetaClient& meta) {
+Task<Status> WaitForCollection(Cluster& cluster, Oracle& oracle, MetaClient& meta) {
   Clock& clock = cluster.simulator.clock();
   const TimePoint deadline = clock.Now() + (3 * kDraftTimeout);
   Result<CollectionReport> collection;
   while (!cluster.ListBlobs().empty() && clock.Now() < deadline) {
     co_await clock.Sleep(5s);
-    collection = co_await AdoptAndCollect(meta);
+    collection = co_await AdoptAndCollect(oracle, meta);
   }
   const auto blobs = cluster.ListBlobs();
   if (blobs.empty()) co_return Status{};
@@ -108,7 +116,7 @@ Task<Status> VerifyAndDeleteEverything(Cluster& cluster, Oracle& oracle, Program
   co_await clock.Sleep(kSettleTime);
   Status status = co_await VerifyEveryVersion(oracle, program, *client);
   if (status) status = co_await DeleteEverything(client->meta());
-  if (status) status = co_await WaitForCollection(cluster, client->meta());
+  if (status) status = co_await WaitForCollection(cluster, oracle, client->meta());
   co_return status;
 }
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import time
 import uuid
 
@@ -160,12 +161,23 @@ class RecordedClient:
 
     def recover_catalog(self):
         self.call_recorded("recover", self.library.recover_catalog, vars)
-        self.adopt_inherited_data()
 
     def adopt_inherited_data(self):
-        """Afterwards, only pins and marks protect the blobs from before the last recovery."""
+        """Returns the key of another epoch's record if that prevents the adoption, or else None.
+
+        After an adoption, only pins and marks protect the blobs from before the last recovery.
+        """
         status = self.call_recorded("status", self.library.get_cluster_status)
-        self.call_recorded("adopt", lambda: self.library.adopt_inherited_data(status.epoch_id))
+
+        def adopt_or_get_key():
+            try:
+                return self.library.adopt_inherited_data(status.epoch_id)
+            except tidepool.ConflictError as error:
+                if match := re.search(r'the catalog lacks "(control/[^"]+)"', str(error)):
+                    return match[1]
+                raise
+
+        return self.call_recorded("adopt", adopt_or_get_key, lambda key: {"unmerged_key": key})
 
 
 def _generate_attempt_id():

@@ -16,6 +16,7 @@ from tests.chaos.deployment import CONTINUOUS_WORKLOADS
 from tests.chaos.faults.steps import (
     KEY,
     delete_and_collect,
+    get_first_number,
     hold_fault,
     pause_pinned_reader,
     publish_temporary_dataset,
@@ -66,7 +67,7 @@ async def recover_under_pin(cluster):
     """Every etcd disk is lost while a reader of a deleted version and its node are paused."""
     client, host = cluster.clients[0], cluster.hosts[2]
     async with pause_pinned_reader(cluster, host) as dataset:
-        await client.delete_version(dataset, 1)
+        await client.delete_version(dataset, get_first_number(dataset))
         async with cluster.keep_paused([host], "node"):
             await rebuild_catalog(cluster)
             await client.collect_garbage()
@@ -77,7 +78,7 @@ async def restore_catalog_snapshot(cluster):
     """Every etcd member restarts at once on an old disk, which lacks a pin and a deletion."""
     await _save_etcd_disks(cluster, cluster.keep_killed)
     async with pause_pinned_reader(cluster, cluster.hosts[2]) as dataset:
-        await cluster.clients[0].delete_version(dataset, 1)
+        await cluster.clients[0].delete_version(dataset, get_first_number(dataset))
         await _restore_etcd_disks(cluster)
         await hold_fault(cluster)
         await cluster.clients[0].recover_catalog()
@@ -169,7 +170,7 @@ async def copy_handle_after_recovery(cluster):
     client, host = cluster.clients[2], cluster.hosts[2]
     async with publish_temporary_dataset(cluster) as dataset:
         version = await client.open_version(dataset)
-        await client.delete_version(dataset, 1)
+        await client.delete_version(dataset, get_first_number(dataset))
         async with cluster.keep_killed([host], "node"):
             await rebuild_catalog(cluster)
             await client.collect_garbage()

@@ -13,6 +13,7 @@ from tests.chaos.faults.service_faults import jump_clocks
 from tests.chaos.faults.steps import (
     KEY,
     delete_and_collect,
+    get_first_number,
     pause_pinned_reader,
     publish_temporary_dataset,
     read_and_close,
@@ -42,7 +43,7 @@ async def delete_version_under_adapters(cluster):
     client = cluster.clients[0]
     small_objects = {f"{index // 100}/{index}.{'x' * 200}": 100 for index in range(2000)}
     async with publish_temporary_dataset(cluster, size=16 * MIB) as dataset:
-        await client.publish_objects(dataset, small_objects, base=1)
+        await client.publish_objects(dataset, small_objects, base=get_first_number(dataset))
         workers = await asyncio.gather(
             *(
                 start_paused_worker(cluster, host, "adapter_reader", dataset, adapter)
@@ -96,7 +97,7 @@ async def race_pins_with_delete(cluster):
     async def open_version(client, dataset, pin):
         await asyncio.sleep(cluster.random.uniform(0, 0.01))
         with contextlib.suppress(tidepool.NotFoundError):
-            return client, await client.open_version(dataset, 1, pin)
+            return client, await client.open_version(dataset, get_first_number(dataset), pin)
 
     for _ in range(5):
         async with publish_temporary_dataset(cluster, size=100 * KIB) as dataset:
@@ -115,8 +116,10 @@ async def pause_collector(cluster):
     settings = {"metadata": [collector.format_address(Port.METADATA)]}
     administrator = HostClient(cluster, cluster.hosts[0], "collector", settings)
     async with publish_temporary_dataset(cluster) as dataset:
-        base = await client.publish_objects(dataset, {"second": KIB}, base=1)
-        await client.delete_version(dataset, 1)
+        base = await client.publish_objects(
+            dataset, {"second": KIB}, base=get_first_number(dataset)
+        )
+        await client.delete_version(dataset, get_first_number(dataset))
         async with contextlib.AsyncExitStack() as stack:
             async with cluster.limit_source(latency_median="20ms", latency_p99="30ms"):
                 collection = administrator.collect_garbage()

@@ -11,6 +11,7 @@ from tests.chaos.faults.steps import (
     KEY,
     collect_until_removed,
     delete_and_collect,
+    get_first_number,
     publish_temporary_dataset,
     run_until_paused,
 )
@@ -20,10 +21,10 @@ _SOURCE_LATENCY = {"latency_median": "50ms", "latency_p99": "60ms"}
 
 
 async def _prepare_child_draft(client, dataset):
-    """Returns a finished draft on version 1, so that only its commit remains."""
+    """Returns a finished draft on the first version, so that only its commit remains."""
     while True:
         with contextlib.suppress(tidepool.ConflictError):
-            draft = await client.begin_draft(dataset, base=1)
+            draft = await client.begin_draft(dataset, base=get_first_number(dataset))
             await client.start_call(draft.write_objects, {"added": 100 * KIB})
             await client.start_call(draft.finish_writer)
             return draft

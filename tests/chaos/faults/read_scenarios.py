@@ -12,6 +12,7 @@ from tests.chaos.faults.steps import (
     collect_until_removed,
     draw_subset,
     find_data_blob,
+    get_first_number,
     hold_fault,
     publish_temporary_dataset,
     read_and_close,
@@ -114,7 +115,7 @@ async def recreate_cached_dataset(cluster):
         for reader in cluster.clients:
             await read_version(reader, dataset)
         old_blobs = cluster.list_blobs(dataset)
-        await client.delete_version(dataset, 1)
+        await client.delete_version(dataset, get_first_number(dataset))
         await collect_until_removed(cluster, old_blobs)
         nodes = cluster.select_programs(cluster.caches, "node")
         for node in nodes:
@@ -135,7 +136,9 @@ async def corrupt_source_blob(cluster):
             return content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1 :]
 
         versions = [await client.open_version(dataset) for client in clients]
-        with cluster.recorder.record_operation("damage_source", dataset=dataset, version=1):
+        with cluster.recorder.record_operation(
+            "damage_source", dataset=dataset, version=get_first_number(dataset)
+        ):
             await cluster.source_tier.overwrite_blob(cluster, blob, flip_bit)
             for client, version in zip(clients, versions, strict=True):
                 read = client.start_call(version.read_all_objects)
@@ -152,10 +155,10 @@ async def delete_latest_during_s3_download(cluster):
     """A client resumes a download of `latest` without If-Match, at its gateway and at a new one."""
     client = cluster.clients[0]
     async with publish_temporary_dataset(cluster) as dataset:
-        await client.publish_objects(dataset, {KEY: MIB})
+        number = await client.publish_objects(dataset, {KEY: MIB})
         async with run_until_paused(cluster, cluster.hosts[1], "resuming_s3_reader", dataset, KEY):
-            await client.verify_version(dataset, 2)
-            await client.delete_version(dataset, 2)
+            await client.verify_version(dataset, number)
+            await client.delete_version(dataset, number)
 
 
 SCENARIOS = [

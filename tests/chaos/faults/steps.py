@@ -15,6 +15,8 @@ from tests.support.trees import MIB
 KEY = "object"
 # The source limits that cause responses with status 503.
 REFUSAL_LIMITS = {"max_pending_requests": 16, "error_fraction": 0.2}
+# By dataset. After a recovery, the first version of a dataset does not have the number 1.
+_first_numbers = {}
 
 
 def draw_subset(cluster, endpoints):
@@ -83,11 +85,22 @@ def create_dataset_name():
     return f"scenario-{uuid.uuid4().hex[:8]}"
 
 
+async def publish_dataset(cluster, size):
+    """Returns the name of a new dataset whose first version, the object KEY, is in no cache."""
+    dataset = create_dataset_name()
+    _first_numbers[dataset] = await cluster.clients[0].publish_objects(dataset, {KEY: size})
+    return dataset
+
+
+def get_first_number(dataset):
+    """Returns the number of the version that `publish_dataset` has published."""
+    return _first_numbers[dataset]
+
+
 @contextlib.asynccontextmanager
 async def publish_temporary_dataset(cluster, size=3 * MIB):
-    """Yields the name of a new dataset whose version 1, the object KEY, is in no cache."""
-    client, dataset = cluster.clients[0], create_dataset_name()
-    await client.publish_objects(dataset, {KEY: size})
+    """Yields the result of `publish_dataset`. On exit, it reads and deletes every version."""
+    client, dataset = cluster.clients[0], await publish_dataset(cluster, size)
     yield dataset
     for number in await client.list_versions(dataset):
         await client.verify_version(dataset, number)
@@ -105,7 +118,7 @@ async def read_and_close(client, version):
 
 
 async def delete_and_collect(client, dataset):
-    await client.delete_version(dataset, 1)
+    await client.delete_version(dataset, get_first_number(dataset))
     await client.collect_garbage()
 
 
@@ -154,7 +167,7 @@ async def run_until_paused(cluster, host, workload, *arguments):
 
 @contextlib.asynccontextmanager
 async def pause_pinned_reader(cluster, host, dataset=None):
-    """Yields `dataset` or a new one, whose version 1 a paused process pins. It reads on exit."""
+    """Yields `dataset` or a new one, whose version a paused process pins. It reads on exit."""
     async with contextlib.AsyncExitStack() as stack:
         dataset = dataset or await stack.enter_async_context(publish_temporary_dataset(cluster))
         await stack.enter_async_context(run_until_paused(cluster, host, "paused_reader", dataset))

@@ -3,10 +3,10 @@
 import asyncio
 
 from tests.chaos.faults.steps import (
-    KEY,
     collect_until_removed,
-    create_dataset_name,
     find_data_blob,
+    get_first_number,
+    publish_dataset,
     read_and_close,
     rebuild_catalog,
     start_paused_worker,
@@ -14,24 +14,18 @@ from tests.chaos.faults.steps import (
 from tests.support.trees import MIB
 
 
-async def _publish_dataset(cluster):
-    dataset = create_dataset_name()
-    await cluster.clients[0].publish_objects(dataset, {KEY: MIB})
-    return dataset
-
-
 async def remove_acknowledged_blob(cluster):
     """Has the effect of an acknowledgement that precedes the fsync."""
-    find_data_blob(cluster, await _publish_dataset(cluster)).unlink()
+    find_data_blob(cluster, await publish_dataset(cluster, MIB)).unlink()
 
 
 async def release_pin_of_live_reader(cluster):
     """Has the effect of a pin that expires."""
-    client, dataset = cluster.clients[0], await _publish_dataset(cluster)
+    client, dataset = cluster.clients[0], await publish_dataset(cluster, MIB)
     version = await client.open_version(dataset)
     for pin in await client.run_command("pin", "list", dataset):
         await client.run_command("pin", "release", dataset, pin["name"])
-    await client.delete_version(dataset, 1)
+    await client.delete_version(dataset, get_first_number(dataset))
     await collect_until_removed(cluster, cluster.list_blobs(dataset))
     await asyncio.gather(client.start_call(version.read_all_objects), return_exceptions=True)
     await client.start_call(version.handle.close)
@@ -39,9 +33,9 @@ async def release_pin_of_live_reader(cluster):
 
 async def remove_deletion_record(cluster):
     """Has the effect of a deletion that is acknowledged before its record is durable."""
-    client, dataset = cluster.clients[0], await _publish_dataset(cluster)
-    await client.create_pin(dataset, 1, "prevents-collection")
-    await client.delete_version(dataset, 1)
+    client, dataset = cluster.clients[0], await publish_dataset(cluster, MIB)
+    await client.create_pin(dataset, get_first_number(dataset), "prevents-collection")
+    await client.delete_version(dataset, get_first_number(dataset))
     # An index entry follows its record, so a record that was never durable has none.
     for pattern in (f"*/*/{dataset}/*/*.3", f"index/*/{dataset}+*.3"):
         for path in cluster.get_directory(cluster.source).glob(f"*/control/{pattern}"):
@@ -51,14 +45,14 @@ async def remove_deletion_record(cluster):
 
 async def leak_process_pin(cluster):
     """Leaves a paused reader behind, whose pin the final cleanup does not expect."""
-    host, dataset = cluster.hosts[0], await _publish_dataset(cluster)
+    host, dataset = cluster.hosts[0], await publish_dataset(cluster, MIB)
     await start_paused_worker(cluster, host, "paused_reader", dataset)
 
 
 async def stall_reads(cluster):
     """Pauses the source without recording an outage, so the delay counts as a slow failover."""
     client = cluster.clients[0]
-    version = await client.open_version(await _publish_dataset(cluster))
+    version = await client.open_version(await publish_dataset(cluster, MIB))
     async with cluster.keep_paused([cluster.source], "source"):
         read = asyncio.create_task(read_and_close(client, version))
         await asyncio.sleep(6)
