@@ -7,3 +7,4 @@
   show the missing records, so `recover` refuses. The manual says how to use the previous epoch.
 - **Cost:** A refusal.
 - **Tests:** `test_previous_epoch_restores_a_backup_that_was_taken_during_a_recovery` in `test_partial_restore.py`.
+- **Resolved:** [A recovery merges epochs](recovery-merges-epochs.md), and no longer selects one.

@@ -1,4 +1,4 @@
-# A pin that a recovery has generated makes two epochs count as diverged (open)
+# A pin that a recovery has generated makes two epochs count as diverged
 
 - **Found by:** the model-run tester `tepoch`, as a regression of [the refusal of diverged epochs](bug-lost-epoch-record-discards-own-changes.md).
 - **Symptom:** `recover --accept-loss` read an unfinished restore that lacked a pin's record, and generated a pin `recovered-ID`. The operator finished the restore
@@ -7,3 +7,4 @@
 - **Fix:** None. After epoch 2's record directory is moved out of the source, the recovery restores every version and the original pin. Not tried: skipping pins
   with a generated id.
 - **Test:** `test_recovered_pin_does_not_prevent_the_use_of_the_previous_epoch`, which is expected to fail.
+- **Resolved:** [A recovery merges epochs](recovery-merges-epochs.md), and no longer selects one.

@@ -5,3 +5,4 @@
 - **Fix:** They are saved in etcd before the fence.
 - **Cost:** One key for each dataset that lost a version.
 - **Tests:** InterruptedRecoveryKeepsTheNumbersOfTheReplacedCatalog.
+- **Resolved:** [A recovery starts an unused range of numbers](recovery-number-ranges.md), so it needs no evidence of the lost ones.

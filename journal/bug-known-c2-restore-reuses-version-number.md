@@ -12,3 +12,4 @@
   sources and staging clusters. A publisher could report its last number, which helps only if that process survives and commits first.
 - **Cost:** None.
 - **Tests:** test_restore_without_the_catalog_reuses_no_number (expected to fail).
+- **Resolved:** [A recovery starts an unused range of numbers](recovery-number-ranges.md), so it needs no evidence of the lost ones.

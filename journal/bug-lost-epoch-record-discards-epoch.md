@@ -10,3 +10,4 @@
   histories. For those, the deletion of the record is the documented way to select the previous epoch.
 - **Cost:** Further listings, only with `--accept-loss`.
 - **Test:** `test_accept_loss_restores_a_lost_epoch_record`.
+- **Resolved:** [A recovery merges epochs](recovery-merges-epochs.md), and no longer selects one.

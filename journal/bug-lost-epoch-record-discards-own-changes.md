@@ -8,3 +8,4 @@
 - **Rejected:** Preferring the later epoch. It would free the versions that a backup lacks in that epoch because it overlapped the recovery.
 - **Cost:** One manual step. The epochs are not merged. A deletion or release of an inherited record does not count as an epoch's own record.
 - **Test:** `test_accept_loss_refuses_to_select_one_of_two_diverged_epochs`.
+- **Resolved:** [A recovery merges epochs](recovery-merges-epochs.md), and no longer selects one.

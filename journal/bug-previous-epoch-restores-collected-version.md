@@ -1,4 +1,4 @@
-# The previous epoch lists a version that its successor has collected (open)
+# The previous epoch lists a version that its successor has collected
 
 - **Found by:** the model-run tester `tepoch`.
 - **Symptom:** Epoch 2 collected an inherited version, and the source lost its epoch record and another of its records. `recover --accept-loss` uses epoch 1,
@@ -8,3 +8,4 @@
 - **Cause:** `ReplaceLostRecords` gets only epoch 1's index, and `CheckHasNoNewRecord` ignores deletions and collections.
 - **Fix:** None. Not tried: applying the collection records of the abandoned epoch, or counting them as its own records.
 - **Test:** `test_previous_epoch_restores_no_version_that_its_successor_collected`, which is expected to fail. It does not cover the loss.
+- **Resolved:** [A recovery merges epochs](recovery-merges-epochs.md), and no longer selects one.

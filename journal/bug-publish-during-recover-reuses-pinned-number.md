@@ -5,3 +5,4 @@
 - **Fix:** Commits wait too.
 - **Cost:** After the first recovery, a starting metadata node delays commits by 3 s, and up to 10 s for a silent node.
 - **Tests:** CommitDuringARecoveryWaitsForThePinsOfRunningNodes.
+- **Resolved:** [A recovery starts an unused range of numbers](recovery-number-ranges.md), so it needs no evidence of the lost ones.

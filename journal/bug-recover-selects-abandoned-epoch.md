@@ -13,3 +13,4 @@
   e71df29 or an earlier release has ended have no index, and are not detected.
 - **Tests:** `BackupWithTwoHistoriesIsRefusedUntilOneIsDeleted`, `RosterOfAnAbandonedEpochIsRefusedUntilItIsDeletedOrAccepted` and
   `AcceptedLossEndsTheRefusalOfTwoHistories`.
+- **Resolved:** [A recovery merges epochs](recovery-merges-epochs.md), and no longer selects one.

@@ -7,3 +7,4 @@
 - **Fix:** It reads those records. An epoch that has reserved the number of its predecessor's version is not restored.
 - **Cost:** One read for each version that the epoch has collected. If it also has a record of its own, [the recovery is refused](bug-lost-epoch-record-discards-own-changes.md).
 - **Test:** `test_reserved_number_is_no_copy_of_a_version_record`.
+- **Resolved:** [A recovery merges epochs](recovery-merges-epochs.md), and no longer selects one.

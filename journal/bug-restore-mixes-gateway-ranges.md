@@ -16,3 +16,4 @@
 - **Fixed:** A recovery now skips a large, random range of numbers, so the lost number gives 404. The version list's highest number
   includes that range, so a range of `latest` gets 412 even if only one version is known. See [gateway-requests.md](gateway-requests.md).
 - **Test:** `test_source_restore.py::test_a_new_gateway_does_not_continue_the_download_of_a_lost_version`.
+- **Resolved:** [A recovery starts an unused range of numbers](recovery-number-ranges.md), so it needs no evidence of the lost ones.

@@ -242,6 +242,7 @@ TEST_F(EpochMergeTest, AbandonedEpochWithAHigherNumberRemovesNothing) {
   ASSERT_THAT(refused, FailsWith(ErrorCode::kConflict));
   EXPECT_THAT(refused.error().message, HasSubstr("--accept-loss"));
   MergeEpochs();
+  EXPECT_THAT(Require(second.GetClusterStatus()).awaited_hosts, ElementsAre("unknown-holders"));
   LoseCatalog();
   ASSERT_THAT(StartAndRecover(/*accepts_loss=*/false), IsOk());
   EXPECT_THAT(ListVersionNumbers(), UnorderedElementsAre(abandoned_number, number));

@@ -389,11 +389,14 @@ Task<Result<bool>> IsRosterOfOtherHistory(SourceStore& source, const EpochRecord
 }
 
 // Writes the next epoch's number to the roster. `old_header` is from the start of the recovery.
+// With `has_other_branch`, it lacks the pin holders of one history, whichever that is.
 Task<Status> ClaimNextEpoch(const Takeover& takeover, RosterStore& roster,
-                            const wire::RosterT& old_header) {
+                            const wire::RosterT& old_header, bool has_other_branch) {
   const uint64_t epoch_number = takeover.epoch.number + 1;
-  const Result<bool> has_unknown_holders =
-      co_await IsRosterOfOtherHistory(takeover.source, takeover.epoch, old_header);
+  Result<bool> has_unknown_holders = true;
+  if (!has_other_branch)
+    has_unknown_holders =
+        co_await IsRosterOfOtherHistory(takeover.source, takeover.epoch, old_header);
   if (!has_unknown_holders) co_return DiscardValue(has_unknown_holders);
   co_return co_await roster.Update([&](Roster& next) {
     const wire::SessionT* session = next.FindSession(kUnknownHoldersName);
@@ -473,7 +476,8 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   if (!reply) co_return std::unexpected(reply.error());
 
   // No catalog acknowledges a change in the old epoch after this, so its records are complete.
-  status = co_await ClaimNextEpoch(takeover, roster, old_header);
+  status = co_await ClaimNextEpoch(takeover, roster, old_header,
+                                   !*is_serving && builder.directories().front().is_branch);
   if (status) status = co_await builder.ListOldRecords();
   if (status) status = co_await builder.CopyRecords();
   if (!status) co_return std::unexpected(status.error());

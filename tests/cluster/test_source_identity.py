@@ -147,14 +147,14 @@ def test_status_and_reads_name_an_old_disk_until_the_current_one_returns(start_c
         assert version.read("weights") == CONTENT
 
 
-def restore_without_catalog(cluster, backup, source, **copy_options):
+def restore_without_catalog(cluster, backup, source, *arguments, **copy_options):
     cluster.stop()
     shutil.rmtree(source)
     shutil.copytree(backup, source, **copy_options)
     for member in cluster.get_processes("etcd"):
         shutil.rmtree(member.directory / "data")
     cluster.start()
-    cluster.run("recover")
+    cluster.run("recover", *arguments)
 
 
 def test_restore_without_the_catalog_reuses_no_number(start_cluster, tmp_path):
@@ -250,9 +250,18 @@ def test_running_client_follows_a_moved_endpoint(start_cluster):
         assert version.read("weights", timeout=120) == CONTENT
 
 
-@pytest.mark.parametrize("abandoned_epoch_count", [0, 2])
+def delete_abandoned_epochs(backup_directory, current_directory):
+    for name in (".", "index", "epochs"):
+        for path in (backup_directory / name).iterdir():
+            if not (current_directory / name / path.name).exists():
+                (shutil.rmtree if path.is_dir() else os.unlink)(path)
+
+
+@pytest.mark.parametrize(
+    ("abandoned_epoch_count", "is_merged"), [(0, False), (2, False), (2, True)]
+)
 def test_backup_with_two_histories_keeps_a_paused_readers_version(
-    start_cluster, tmp_path, abandoned_epoch_count
+    start_cluster, tmp_path, abandoned_epoch_count, is_merged
 ):
     source, snapshot, backup = (tmp_path / name for name in ("source", "snapshot", "backup"))
     cluster = start_cluster("--source", source, host_count=0)
@@ -286,14 +295,11 @@ def test_backup_with_two_histories_keeps_a_paused_readers_version(
             reader.send_signal(signal.SIGSTOP)
             cluster.run("delete", f"model@{number}")
             copy_source(backup)
-            # The action that docs/recovery.md gives for two epochs with one number.
-            for path in (backup / "control/index").iterdir():
-                if not (source / "control/index" / path.name).exists():
-                    shutil.rmtree(path)
-            for path in (backup / "control/epochs").iterdir():
-                if not (source / "control/epochs" / path.name).exists():
-                    path.unlink()
-            restore_without_catalog(cluster, backup, source)
+            if is_merged:
+                restore_without_catalog(cluster, backup, source, "--accept-loss")
+            else:
+                delete_abandoned_epochs(backup / "control", source / "control")
+                restore_without_catalog(cluster, backup, source)
             cluster.run(*ADOPTING_GC)
         finally:
             reader.send_signal(signal.SIGCONT)
