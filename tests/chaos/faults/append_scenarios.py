@@ -48,7 +48,7 @@ async def append_during_deletions_and_recoveries(cluster):
         observe = functools.partial(_observe_latest, deleter.library, dataset)
         return deleter.call_recorded("observe_latest", observe, dict, dataset=dataset)
 
-    await append_key(deleter, f"{dataset}-first", base=None)
+    first = await append_key(deleter, f"{dataset}-first", base=None)
     for round_index in range(24):
         latest = await observe_latest()
         keys = [f"{dataset}-{round_index}-{index}" for index in range(2)]
@@ -57,7 +57,7 @@ async def append_during_deletions_and_recoveries(cluster):
         if round_index % 12 == 11:
             with cluster.record_outage(cluster.hosts):
                 await deleter.recover_catalog()
-        elif (number := latest["version"]) > 1:
+        elif (number := latest["version"]) > first["version"]:
             delete = functools.partial(_delete_version, deleter.library, dataset, number)
             await deleter.call_recorded(
                 "delete_append", delete, dataset=dataset, version=number, key=latest["key"]
