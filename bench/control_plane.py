@@ -4,6 +4,9 @@
 
 The hosts are real host agents in a few processes, each with its own connections to two metadata
 processes and three etcd members. Times run from the first arrival, so they include its 300 ms.
+
+`--membership` measures the CPU seconds of the member list instead, for up to 32,768 hosts. They
+then send only heartbeats and pin reports, and one real node follows the list.
 """
 
 import argparse
@@ -12,12 +15,14 @@ import json
 import math
 import os
 import resource
+import shutil
 import signal
 import statistics
 import subprocess
 import tempfile
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 
 import psutil
@@ -32,6 +37,7 @@ OPENS_PER_HOST = 8
 START_DELAY_S = 0.1
 SETTLE_TIME_S = 2
 STEADY_STATE_S = 12
+MEMBERSHIP_IDLE_S = 32
 
 
 class Benchmark:
@@ -121,6 +127,48 @@ class Benchmark:
             status = Path(f"/proc/{meta.get_pid()}/status").read_text().splitlines()
             print(meta.name, *(line for line in status if line.startswith("VmHWM")))
 
+    @contextlib.contextmanager
+    def print_costs(self, label: str) -> Iterator[None]:
+        """Prints the duration of the block, and the CPU seconds that each server used in it."""
+        processes = {
+            name: psutil.Process(self.cluster.processes[name].get_pid())
+            for name in ("meta-0", "meta-1", "etcd-0", "etcd-1", "etcd-2", "regional")
+        }
+        start_cpu_s = {name: sum(each.cpu_times()[:2]) for name, each in processes.items()}
+        start_s = time.monotonic()
+        yield
+        costs = [
+            f"{name}={sum(process.cpu_times()[:2]) - start_cpu_s[name]:.2f}"
+            for name, process in processes.items()
+        ]
+        print(f"{label}: {time.monotonic() - start_s:.1f} s, CPU s:", *costs, flush=True)
+
+    def measure_membership(self, host_count: int) -> None:
+        meta, node = self.cluster.processes["meta-0"], self.cluster.processes["host-0"]
+
+        def wait_for_members(count: int) -> None:
+            while meta.get_metric("tidepool_meta_members") != count + 2:
+                time.sleep(1)
+
+        with self.print_costs("join"):
+            self.run_command("first heartbeats", "join")
+            wait_for_members(host_count)
+        time.sleep(STEADY_STATE_S)
+        with self.print_costs("idle"):
+            time.sleep(MEMBERSHIP_IDLE_S)
+        with self.print_costs("a node leaves, and joins without a saved list"):
+            node.stop()
+            shutil.rmtree(node.directory / "state")
+            node.start(wait=False)
+            time.sleep(STEADY_STATE_S)
+        print("members in its list:", node.get_metric("tidepool_node_members"))
+        with self.print_costs("status"):
+            print(self.cluster.run("status", exit_code=None).stderr, end="")
+        with self.print_costs("expiry"):
+            for worker in self.workers:
+                worker.kill()
+            wait_for_members(0)
+
     def count_idle_writes(self) -> int:
         """Returns the etcd writes during a mass restart and the steady state after it."""
         time.sleep(SETTLE_TIME_S)
@@ -156,13 +204,22 @@ def start_endpoints(stack: contextlib.ExitStack, cluster: Cluster, count: int) -
 
 
 def start_workers(
-    stack: contextlib.ExitStack, cluster: Cluster, host_count: int, process_count: int
+    stack: contextlib.ExitStack, cluster: Cluster, arguments: argparse.Namespace
 ) -> list[subprocess.Popen[str]]:
+    host_count, process_count = arguments.hosts, arguments.processes
     # Every real host has a disk of its own, so the state files are kept in memory here.
     directory = stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
     command = ["control_plane_hosts", f"--directory={directory}", f"--dataset={DATASET}"]
     command += [f"--metadata={meta.address}" for meta in cluster.get_processes("meta")]
     command.append(f"--objects-per-host={math.ceil(CHECKPOINT_OBJECT_COUNT / host_count)}")
+    command.append(f"--thread-count={arguments.threads}")
+    if arguments.membership:
+        file_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        hosts_per_connection = math.ceil(host_count / (0.9 * file_limit))
+        print("hosts for each connection:", hosts_per_connection)
+        command += ["--only-heartbeats", f"--hosts-per-connection={hosts_per_connection}"]
+    if arguments.old_nodes:
+        command.append("--old-nodes")
     if cluster.credentials.exists():
         command += [f"--{key.replace('_', '-')}={path}" for key, path in get_files(cluster, "node")]
     workers = []
@@ -185,6 +242,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--hosts", type=int, default=4096)
     parser.add_argument("--processes", type=int, default=24)
+    parser.add_argument("--threads", type=int, default=32, help="the addresses of each host")
+    parser.add_argument("--membership", action="store_true", help="measure the member list")
+    parser.add_argument("--old-nodes", action="store_true", help="--membership as in 1f1213b")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--publish", action="store_true", help="measure commits instead of opens")
     parser.add_argument("--source-endpoints", type=int, default=0, help="replace the source")
@@ -196,6 +256,8 @@ def main() -> None:
     with contextlib.ExitStack() as stack:
         cluster = Cluster(Path(stack.enter_context(tempfile.TemporaryDirectory())))
         settings = ["--set=meta.gc_interval=0s"]
+        if arguments.membership:
+            settings.append("--set=meta.member_timeout=10s")
         if arguments.secure:
             settings.append("--secure")
         if arguments.source_endpoints:
@@ -208,8 +270,11 @@ def main() -> None:
         cluster.start("--hosts", 1, "--memory", "64MiB", *settings)
         stack.callback(cluster.stop)
         cluster.publish(DATASET, {f"shard-{index}": b"tokens" for index in range(1000)})
-        workers = start_workers(stack, cluster, arguments.hosts, arguments.processes)
+        workers = start_workers(stack, cluster, arguments)
         benchmark = Benchmark(cluster, workers)
+        if arguments.membership:
+            benchmark.measure_membership(arguments.hosts)
+            return
         benchmark.run_command("first join", "join")
         benchmark.run_command("clients copy the member list", "connect")
         for _ in range(arguments.rounds):

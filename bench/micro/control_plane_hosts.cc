@@ -10,6 +10,7 @@
 
 #include "control/host_agent.h"
 #include "control/meta_client.h"
+#include "control/pin_session.h"
 #include "control/process_table_testing.h"
 #include "format/blob_name.h"
 #include "format/fragment_writer.h"
@@ -22,6 +23,9 @@ namespace {
 constexpr size_t kOpensPerHost = 8;
 constexpr size_t kOtherMemberCount = 2;  // The host and the regional node of `tidepool up`.
 constexpr Duration kArrivalSpread = 300ms;
+constexpr Duration kHeartbeatHostArrivalSpread = 10s;
+constexpr size_t kHostsPerRack = 32;
+constexpr uint16_t kFirstPort = 7500;
 
 struct Options {
   std::vector<Address> metadata;
@@ -31,6 +35,10 @@ struct Options {
   size_t host_count = 0;
   size_t total_host_count = 0;
   size_t objects_per_host = 0;
+  size_t thread_count = 0;
+  size_t hosts_per_connection = 1;
+  bool sends_only_heartbeats = false;
+  bool is_compact = true;
   Security security;
 };
 
@@ -44,6 +52,18 @@ T GetValueOrExit(Result<T> result) {
 }
 
 std::string GetHostName(size_t index) { return std::format("load-{:05}", index); }
+
+// The addresses have 29 bytes, like a short DNS name, and are on the loopback network.
+Member MakeMember(size_t index, size_t thread_count) {
+  Member member{.name = GetHostName(index),
+                .rack = std::format("rack-{:04}", index / kHostsPerRack),
+                .capacity = 8'000'000'000'000};
+  const std::string host = std::format("::ffff:127.{}.{}.{}", 100 + (index / 16384),
+                                       100 + (index / 128 % 128), 100 + (index % 128));
+  for (size_t thread = 0; thread < thread_count; ++thread)
+    member.addresses.Append(FormatHostPort(host, kFirstPort + thread));
+  return member;
+}
 
 // The machine's real process table under a boot id of its own, as a separate machine would have.
 class HostProcessTable final : public SimulatedProcessTable {
@@ -71,12 +91,77 @@ class HostProcessTable final : public SimulatedProcessTable {
   std::string boot_id_;
 };
 
+// Sends a node's heartbeats and pin reports, and holds no member list: one machine has no memory
+// for 16,384 lists of 16,384 members.
+class HeartbeatHost {
+ public:
+  HeartbeatHost(Runtime& runtime, std::shared_ptr<RpcClient> rpc, const Options& options,
+                size_t index)
+      : runtime_(runtime),
+        rpc_(std::move(rpc)),
+        options_(options),
+        member_(MakeMember(index, options.thread_count)) {}
+
+  // Returns after the first reply of each metadata node.
+  Task<> Start() {
+    for (const Address& address : options_.metadata) tasks_.Spawn(SendHeartbeats(address));
+    while (connected_count_ < options_.metadata.size()) co_await runtime_.clock().Sleep(500ms);
+    tasks_.Spawn(SynchronizePins());
+  }
+
+  Task<> Stop() {
+    tasks_.CancelAll();
+    co_return;
+  }
+
+ private:
+  Task<> SendHeartbeats(Address address) {
+    wire::HeartbeatT heartbeat{
+        .member = SerializeToString(EncodeMember(member_, options_.is_compact)),
+        .boot_id = member_.name,
+        .session_id = pins_.id()};
+    for (bool is_connected = false;;) {
+      const TimePoint start = runtime_.clock().Now();
+      const auto reply = DecodeReply<wire::HeartbeatReplyT>(co_await rpc_->CallUnary(
+          address, kHeartbeat.GetId(), {Serialize(heartbeat)}, 2 * kMaxHeartbeatInterval));
+      if (reply) {
+        if (!std::exchange(is_connected, true)) ++connected_count_;
+        heartbeat.member_list_number = reply->member_list_number;
+        if (options_.is_compact) heartbeat.interval_ms = reply->interval_ms;
+        interval_ = std::max<Duration>(heartbeat.interval_ms * 1ms, kHeartbeatInterval);
+      }
+      co_await runtime_.clock().SleepUntil(start + (reply ? 100ms : 2s));
+    }
+  }
+
+  Task<> SynchronizePins() {
+    while (true) {
+      std::ignore = co_await pins_.Synchronize();
+      co_await runtime_.clock().Sleep(10s);
+    }
+  }
+
+  Runtime& runtime_;
+  std::shared_ptr<RpcClient> rpc_;
+  const Options& options_;
+  Member member_;
+  MetaChannel service_{runtime_, *rpc_, options_.metadata, 10s};
+  HostProcessTable processes_{member_.name};
+  PinMarkers markers_{runtime_, processes_};
+  PinSession pins_{
+      runtime_, service_, {.host = member_.name, .boot_ids = {member_.name}, .markers = &markers_}};
+  size_t connected_count_ = 0;
+  Duration interval_ = kHeartbeatInterval;
+  TaskGroup tasks_;
+};
+
 class BenchmarkHost {
  public:
   BenchmarkHost(Runtime& runtime, const Options& options, size_t index)
       : runtime_(runtime),
         options_(options),
-        name_(GetHostName(index)),
+        member_(MakeMember(index, options.thread_count)),
+        name_(member_.name),
         socket_(std::format("unix:{}/{}.sock", options.directory, name_)) {}
 
   // Starts or restarts the node, and waits until its member list has every host available.
@@ -85,7 +170,7 @@ class BenchmarkHost {
     agent_.reset();
     node_rpc_ = std::make_unique<RpcClient>(runtime_, options_.security);
     const HostAgentOptions options{.metadata = options_.metadata,
-                                   .member = {.name = name_, .addresses = {socket_}},
+                                   .member = member_,
                                    .state_directory = options_.directory + "/" + name_,
                                    .processes = &processes_};
     agent_ = GetValueOrExit(co_await HostAgent::Start(runtime_, *node_rpc_, options));
@@ -160,6 +245,7 @@ class BenchmarkHost {
  private:
   Runtime& runtime_;
   const Options& options_;
+  Member member_;
   std::string name_;
   Address socket_;
   HostProcessTable processes_{GenerateId(runtime_.random())};
@@ -197,16 +283,27 @@ std::vector<Task<>> MakeOperations(std::list<BenchmarkHost>& hosts, const std::s
 Task<> RunCommands(Runtime& runtime, const Options& options) {
   Clock& clock = runtime.clock();
   std::list<BenchmarkHost> hosts;
+  std::list<HeartbeatHost> heartbeat_hosts;
+  std::shared_ptr<RpcClient> rpc;
   for (size_t index = 0; index < options.host_count; ++index) {
-    hosts.emplace_back(runtime, options, options.first_host + index);
+    if (!options.sends_only_heartbeats) {
+      hosts.emplace_back(runtime, options, options.first_host + index);
+      continue;
+    }
+    if (index % options.hosts_per_connection == 0)
+      rpc = std::make_shared<RpcClient>(runtime, options.security);
+    heartbeat_hosts.emplace_back(runtime, rpc, options, options.first_host + index);
   }
   std::string command;
   int64_t start_ns = 0;
   while (co_await runtime.RunBlocking([&] { return !(std::cin >> command >> start_ns).fail(); })) {
     const TimePoint start{Duration(start_ns)};
     std::vector<Task<>> operations = MakeOperations(hosts, command);
-    std::uniform_int_distribution<Duration::rep> delay(
-        0, operations.size() > 1 ? kArrivalSpread.count() : 0);
+    for (HeartbeatHost& host : heartbeat_hosts)
+      operations.push_back(command == "join" ? host.Start() : host.Stop());
+    const Duration spread = hosts.empty() ? kHeartbeatHostArrivalSpread : kArrivalSpread;
+    std::uniform_int_distribution<Duration::rep> delay(0,
+                                                       operations.size() > 1 ? spread.count() : 0);
     std::vector<double> end_times;
     TaskGroup group;
     for (Task<>& operation : operations) {
@@ -238,6 +335,10 @@ int main(int argc, char** argv) {
   app.add_option("--host-count", options.host_count)->required();
   app.add_option("--total-host-count", options.total_host_count)->required();
   app.add_option("--objects-per-host", options.objects_per_host)->required();
+  app.add_option("--thread-count", options.thread_count)->required();
+  app.add_flag("--only-heartbeats", options.sends_only_heartbeats);
+  app.add_option("--hosts-per-connection", options.hosts_per_connection);
+  app.add_flag("!--old-nodes", options.is_compact);
   tidepool::SecurityConfig security;
   app.add_option("--ca-file", security.ca_file);
   app.add_option("--certificate-file", security.certificate_file);

@@ -94,7 +94,8 @@ class HostAgentImpl final : public HostAgent {
     RegisterControlMethod(
         server, kGetMembers,
         [this](wire::MemberRequestT request, const PeerIdentity&) -> Task<Result<Buffer>> {
-          co_return membership_.cache().GetSerializedUpdate(request);
+          co_return CheckMemberReplySize(membership_.cache().GetSerializedUpdate(request),
+                                         request.is_compact);
         });
   }
 

@@ -17,7 +17,9 @@ std::vector<Member> MergeMembers(std::span<const Member> base, std::vector<wire:
     for (; next != base.end() && next->name <= change.name; ++next) {
       if (next->name != change.name) members.push_back(*next);
     }
-    if (!change.addresses.empty()) members.push_back(DecodeMember(std::move(change)));
+    // The check of the member count detects a malformed member.
+    Result<Member> member = DecodeMember(std::move(change));
+    if (member && !member->addresses.empty()) members.push_back(std::move(*member));
   }
   members.insert(members.end(), next, base.end());
   return members;
@@ -30,8 +32,9 @@ bool IsBitSet(const std::vector<uint8_t>& bitmap, size_t index) {
 
 }  // namespace
 
-void AppendMember(wire::MemberUpdateT& update, const Member& member, bool is_changed) {
-  if (is_changed) update.members.push_back(EncodeMember(member));
+void AppendMember(wire::MemberUpdateT& update, const Member& member, bool is_changed,
+                  bool is_compact) {
+  if (is_changed) update.members.push_back(EncodeMember(member, is_compact));
   const size_t index = update.member_count.value_or(0);
   update.member_count = index + 1;
   if (member.is_available) return;
@@ -40,7 +43,7 @@ void AppendMember(wire::MemberUpdateT& update, const Member& member, bool is_cha
 }
 
 wire::MemberRequestT MemberCache::MakeRequest() const {
-  return {.cluster_id = cluster_id_, .number = list_->number};
+  return {.cluster_id = cluster_id_, .number = list_->number, .is_compact = true};
 }
 
 bool MemberCache::ApplyUpdate(wire::MemberUpdateT update) {
@@ -61,23 +64,25 @@ bool MemberCache::ApplyUpdate(wire::MemberUpdateT update) {
 
   cluster_id_ = std::move(update.cluster_id);
   list_ = std::make_shared<MemberList>(update.number, std::move(members));
-  whole_update_ = {};
+  whole_updates_.clear();
   return true;
 }
 
 Buffer MemberCache::GetSerializedUpdate(const wire::MemberRequestT& request) {
   if (request.number != 0 && request.cluster_id == cluster_id_ &&
       request.number >= min_base_number_)
-    return SerializeUpdate(min_base_number_);
-  if (whole_update_.empty()) whole_update_ = SerializeUpdate(0);
-  return whole_update_;
+    return SerializeUpdate(min_base_number_, request.is_compact);
+  Buffer& update = whole_updates_[request.is_compact];
+  if (update.empty()) update = SerializeUpdate(0, request.is_compact);
+  return update;
 }
 
-Buffer MemberCache::SerializeUpdate(uint64_t base_number) const {
+Buffer MemberCache::SerializeUpdate(uint64_t base_number, bool is_compact) const {
   wire::MemberUpdateT update{
       .cluster_id = cluster_id_, .number = list_->number, .base_number = base_number};
   if (base_number == 0) update.members.reserve(list_->members.size());
-  for (const Member& member : list_->members) AppendMember(update, member, base_number == 0);
+  for (const Member& member : list_->members)
+    AppendMember(update, member, base_number == 0, is_compact);
   return Serialize(update);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 
@@ -11,7 +12,8 @@ namespace tidepool {
 
 // Adds the next member of the list, in the order of names, to `update`. Unless `is_changed`, only
 // its availability is transferred, as one bit.
-void AppendMember(wire::MemberUpdateT& update, const Member& member, bool is_changed);
+void AppendMember(wire::MemberUpdateT& update, const Member& member, bool is_changed,
+                  bool is_compact = true);
 
 // A copy of the member list that is kept current with incremental updates. Not thread-safe.
 class MemberCache {
@@ -30,12 +32,12 @@ class MemberCache {
   void Invalidate() { cluster_id_.clear(); }
 
  private:
-  [[nodiscard]] Buffer SerializeUpdate(uint64_t base_number) const;
+  [[nodiscard]] Buffer SerializeUpdate(uint64_t base_number, bool is_compact) const;
 
   std::string cluster_id_;
   MemberListPtr list_ = std::make_shared<MemberList>();
-  uint64_t min_base_number_ = 0;  // Only availability has changed since this list.
-  Buffer whole_update_;           // Empty until it is requested.
+  uint64_t min_base_number_ = 0;          // Only availability has changed since this list.
+  std::map<bool, Buffer> whole_updates_;  // By MemberRequest::is_compact.
 };
 
 }  // namespace tidepool

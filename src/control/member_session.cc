@@ -34,7 +34,7 @@ MemberSession::MemberSession(Runtime& runtime, RpcClient& rpc, HostAgentOptions 
       boot_id_(options_.processes->GetOwnIdentity().boot_id),
       start_time_ms_(clock_.GetWallTime().time_since_epoch() / 1ms),
       member_file_(runtime.disk(), options_.state_directory, "members.state",
-                   [this] { return members_.GetSerializedUpdate({}); }) {}
+                   [this] { return members_.GetSerializedUpdate({.is_compact = true}); }) {}
 
 Task<> MemberSession::LoadAndStart(std::string session_id) {
   session_id_ = std::move(session_id);
@@ -69,8 +69,9 @@ Status MemberSession::CheckJoined() const {
   const bool is_refused = !errors.empty() && errors.size() == options_.metadata.size() &&
                           std::ranges::none_of(errors, &Error::IsRetryable);
   if (!is_refused && std::ranges::contains(members_.list()->members, options_.member)) return {};
+  const std::optional<Error> cause = errors.empty() ? fetch_error_ : errors.front();
   return MakeError(ErrorCode::kUnavailable, "the node has not joined the cluster{}",
-                   errors.empty() ? "" : ": " + errors.front().message);
+                   cause ? ": " + cause->message : "");
 }
 
 bool MemberSession::IsListed() const {
@@ -150,7 +151,13 @@ Task<> MemberSession::FetchMembers(Address address) {
   auto update = DecodeReply<wire::MemberUpdateT>(
       co_await rpc_.CallUnary(address, kGetMembers.GetId(),
                               {.header = Serialize(members_.MakeRequest())}, kMemberFetchTimeout));
-  if (!update) co_return;
+  if (!update) {
+    if (!std::exchange(fetch_error_, update.error()))
+      LogWarning("cannot fetch the member list",
+                 {{"address", address}, {"error", update.error().message}});
+    co_return;
+  }
+  fetch_error_.reset();
   if (members_.ApplyUpdate(std::move(*update))) {
     NotifyMembersChanged();
     if (member_save_.empty()) member_save_.Spawn(SaveMembersAfterDelay());

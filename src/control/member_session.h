@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "control/host_agent.h"
@@ -51,6 +52,7 @@ class MemberSession {
   int64_t start_time_ms_;
   // The error of the last heartbeat at each metadata node. A name conflict is kAlreadyExists.
   std::map<Address, Error> heartbeat_errors_;
+  std::optional<Error> fetch_error_;  // Of the last request for the list.
   MemberCache members_;
   TimePoint list_confirmation_time_;  // When a metadata node last had a list at least as new.
   bool has_fetched_members_ = false;

@@ -64,12 +64,13 @@ PinInfo DecodePin(const wire::PinT& pin) {
 }
 
 NodeInfo DecodeNode(const wire::NodeStatusT& node) {
-  const auto member = Deserialize<wire::MemberT>(AsBytes(node.member)).value_or(wire::MemberT{});
+  const Member member =
+      Deserialize<wire::MemberT>(AsBytes(node.member)).and_then(DecodeMember).value_or(Member{});
   return {.name = member.name,
-          .is_regional = member.is_regional,
+          .is_regional = member.role == NodeRole::kRegional,
           .is_alive = member.is_available,
           .rack = member.rack,
-          .addresses = member.addresses,
+          .addresses = member.addresses.ToVector(),
           .metrics_address = node.metrics_address,
           .capacity_bytes = member.capacity,
           .heartbeat_age = std::optional<std::chrono::milliseconds>(node.heartbeat_age_ms),
@@ -145,7 +146,8 @@ Task<Status> VerifyNodeCluster(MetaChannel& node, MetaChannel& service,
     service.set_cluster_id(identity->cluster_id);
   }
   if (service.cluster_id().empty()) {
-    const Result<wire::MemberUpdateT> reply = co_await service.Call(kGetMembers, {});
+    const Result<wire::MemberUpdateT> reply =
+        co_await service.Call(kGetMembers, {.is_compact = true});
     if (!reply) co_return std::unexpected(reply.error());
   }
   node.set_cluster_id(identity->cluster_id);
@@ -762,7 +764,7 @@ Task<Status> MetaClient::ConfirmStaleGroups(wire::HostRequestT& request) {
 }
 
 Task<Result<ClusterStatus>> MetaClient::GetClusterStatus() {
-  const auto reply = co_await service_->Call(kGetClusterStatus, {});
+  const auto reply = co_await service_->Call(kGetClusterStatus, {.is_compact = true});
   if (!reply) co_return std::unexpected(reply.error());
   co_return ClusterStatus{
       .cluster_id = reply->cluster_id,

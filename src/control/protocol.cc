@@ -61,22 +61,40 @@ Status CheckPinOwner(const PeerIdentity& peer, std::string_view owner, std::stri
   return refusal;
 }
 
-wire::MemberT EncodeMember(const Member& member) {
-  return {.name = member.name,
-          .is_regional = member.role == NodeRole::kRegional,
-          .addresses = member.addresses,
-          .rack = member.rack,
-          .capacity = member.capacity,
-          .is_available = member.is_available};
+wire::MemberT EncodeMember(const Member& member, bool is_compact) {
+  wire::MemberT encoded{.name = member.name,
+                        .is_regional = member.role == NodeRole::kRegional,
+                        .rack = member.rack,
+                        .capacity = member.capacity,
+                        .is_available = member.is_available};
+  if (is_compact && member.addresses.ranges().size() < member.addresses.size()) {
+    for (const auto& [first, count] : member.addresses.ranges())
+      encoded.address_ranges.push_back({.first = first, .count = count});
+  } else {
+    encoded.addresses = member.addresses.ToVector();
+  }
+  return encoded;
 }
 
-Member DecodeMember(wire::MemberT member) {
-  return {.name = std::move(member.name),
-          .role = member.is_regional ? NodeRole::kRegional : NodeRole::kHost,
-          .addresses = std::move(member.addresses),
-          .rack = std::move(member.rack),
-          .capacity = member.capacity,
-          .is_available = member.is_available};
+Result<Member> DecodeMember(wire::MemberT member) {
+  Member decoded{.name = std::move(member.name),
+                 .role = member.is_regional ? NodeRole::kRegional : NodeRole::kHost,
+                 .rack = std::move(member.rack),
+                 .capacity = member.capacity,
+                 .is_available = member.is_available};
+  for (Address& address : member.addresses) decoded.addresses.Append(std::move(address));
+  for (wire::AddressRangeT& range : member.address_ranges) {
+    const Status status = decoded.addresses.AppendRange({std::move(range.first), range.count});
+    if (!status) return std::unexpected(status.error());
+  }
+  return decoded;
+}
+
+Result<Buffer> CheckMemberReplySize(Buffer reply, bool is_compact) {
+  if (is_compact || reply.size() <= kMaxMessageHeaderSize) return reply;
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the member list has {} bytes, and the caller's release accepts {}: upgrade it",
+                   reply.size(), kMaxMessageHeaderSize);
 }
 
 }  // namespace tidepool

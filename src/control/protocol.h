@@ -16,7 +16,9 @@
 
 namespace tidepool {
 
+// The interval of a small cluster. HeartbeatReply::interval_ms has that of a large one.
 inline constexpr Duration kHeartbeatInterval = 1s;
+inline constexpr Duration kMaxHeartbeatInterval = 16s;
 inline constexpr Duration kDirectPinSynchronizationInterval = 5s;
 inline constexpr size_t kMaxActivitySize = 4096;
 inline constexpr size_t kMaxPinsPerRequest = 32;
@@ -75,7 +77,7 @@ inline constexpr ControlMethod<wire::NamedReleaseRequestT, wire::EmptyT> kReleas
 inline constexpr ControlMethod<wire::PinQueryT, wire::PinListT> kListPins{9};
 inline constexpr ControlMethod<wire::EmptyT, wire::DatasetListT> kListDatasets{10};
 inline constexpr ControlMethod<wire::DatasetRequestT, wire::VersionListT> kListVersions{11};
-inline constexpr ControlMethod<wire::EmptyT, wire::ClusterStatusT> kGetClusterStatus{12};
+inline constexpr ControlMethod<wire::StatusRequestT, wire::ClusterStatusT> kGetClusterStatus{12};
 inline constexpr ControlMethod<wire::DescribeRequestT, wire::ClusterDescriptionT> kDescribeCluster{
     41};
 // Succeeds once every source endpoint has answered the metadata node.
@@ -182,7 +184,12 @@ std::string ComputeContentId(std::string_view manifest_root);
 Status CheckPinOwner(const PeerIdentity& peer, std::string_view owner, std::string dataset,
                      std::string_view pin);
 
-wire::MemberT EncodeMember(const Member& member);
-Member DecodeMember(wire::MemberT member);
+// Unless `is_compact`, it lists every address, for a receiver that knows no address ranges.
+wire::MemberT EncodeMember(const Member& member, bool is_compact = true);
+Result<Member> DecodeMember(wire::MemberT member);
+
+// Fails if `reply` exceeds one frame and its request was not `is_compact`. Such a caller is of a
+// release that reads only the first frame.
+Result<Buffer> CheckMemberReplySize(Buffer reply, bool is_compact);
 
 }  // namespace tidepool

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "format/address_list.h"
 #include "format/stripe.h"
-#include "io/address.h"
 
 namespace tidepool {
 
@@ -17,7 +17,7 @@ struct Member {
   std::string name;
   NodeRole role = NodeRole::kHost;
   // One per shard, indexed by GetShardIndex. Never empty.
-  std::vector<Address> addresses;
+  AddressList addresses;
   std::string rack;
   // The cache size in bytes, which is the member's weight in placement.
   uint64_t capacity = 0;

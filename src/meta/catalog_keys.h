@@ -23,6 +23,11 @@ inline std::string GetMemberKey(std::string_view name = {}) {
   return std::format("tidepool/members/{}", name);
 }
 
+// Holds the MemberChange that produced the list `number`.
+inline std::string GetMemberChangeKey(uint64_t number) {
+  return std::format("tidepool/member-changes/{:020}", number);
+}
+
 inline std::string GetRefusalKey(std::string_view refusal_id = {}) {
   return std::format("tidepool/refusals/{}", refusal_id);
 }

@@ -166,7 +166,7 @@ Task<Status> EpochServices::BackfillSource() {
 
 Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::HeartbeatT heartbeat) {
   const Result<Member> member =
-      Deserialize<wire::MemberT>(AsBytes(heartbeat.member)).transform(DecodeMember);
+      Deserialize<wire::MemberT>(AsBytes(heartbeat.member)).and_then(DecodeMember);
   if (!member) co_return std::unexpected(member.error());
   wire::SessionT session{
       .id = heartbeat.session_id, .host = member->name, .boot_id = heartbeat.boot_id};

@@ -40,8 +40,8 @@ Status ValidateMember(const Member& member) {
   }
   Status status = ValidateLabel("node name", member.name);
   if (status && !member.rack.empty()) status = ValidateLabel("rack", member.rack);
-  for (const Address& address : member.addresses) {
-    if (status) status = ValidateLabel("address", address);
+  for (const AddressRange& range : member.addresses.ranges()) {
+    if (status) status = ValidateLabel("address", range.first);
   }
   return status;
 }
@@ -79,7 +79,7 @@ Task<Status> Membership::ReadChanges() {
       co_return status;
     if (head_revision_ == 0) min_base_number_ = head->last_removal_number;
     head_ = *head;
-    updates_by_base_.clear();
+    updates_.clear();
     head_revision_ = revision;
     co_return {};
   }
@@ -220,13 +220,13 @@ Buffer Membership::GetSerializedUpdate(const wire::MemberRequestT& request) {
   const bool has_base =
       request.cluster_id == context_.epoch().cluster_id && request.number >= min_base_number_;
   const uint64_t base_number = has_base ? std::min(request.number, head_.number) : 0;
-  if (updates_by_base_.size() > kMaxCachedUpdateCount) updates_by_base_.clear();
-  Buffer& update = updates_by_base_[base_number];
-  if (update.empty()) update = Serialize(MakeUpdate(base_number));
+  if (updates_.size() > kMaxCachedUpdateCount) updates_.clear();
+  Buffer& update = updates_[{base_number, request.is_compact}];
+  if (update.empty()) update = Serialize(MakeUpdate(base_number, request.is_compact));
   return update;
 }
 
-wire::MemberUpdateT Membership::MakeUpdate(uint64_t base_number) const {
+wire::MemberUpdateT Membership::MakeUpdate(uint64_t base_number, bool is_compact) const {
   wire::MemberUpdateT update{.cluster_id = context_.epoch().cluster_id,
                              .number = head_.number,
                              .base_number = base_number};
@@ -234,7 +234,7 @@ wire::MemberUpdateT Membership::MakeUpdate(uint64_t base_number) const {
     const Member& member = node.listed.member;
     const bool is_changed = node.listed.GetDescriptionNumber() > base_number;
     if (IsListed(member)) {
-      AppendMember(update, member, is_changed);
+      AppendMember(update, member, is_changed, is_compact);
     } else if (is_changed && base_number != 0) {
       update.members.push_back(EncodeMember(member));
     }
@@ -242,16 +242,16 @@ wire::MemberUpdateT Membership::MakeUpdate(uint64_t base_number) const {
   return update;
 }
 
-std::vector<wire::NodeStatusT> Membership::GetNodeStatuses() const {
+std::vector<wire::NodeStatusT> Membership::GetNodeStatuses(bool is_compact) const {
   std::vector<wire::NodeStatusT> statuses;
   for (const Node& node : nodes_ | std::views::values) {
-    if (IsListed(node.listed.member)) statuses.push_back(GetNodeStatus(node));
+    if (IsListed(node.listed.member)) statuses.push_back(GetNodeStatus(node, is_compact));
   }
   return statuses;
 }
 
-wire::NodeStatusT Membership::GetNodeStatus(const Node& node) const {
-  wire::MemberT member = EncodeMember(node.listed.member);
+wire::NodeStatusT Membership::GetNodeStatus(const Node& node, bool is_compact) const {
+  wire::MemberT member = EncodeMember(node.listed.member, is_compact);
   member.is_available = member.is_available && IsRecent(node.evidence_time);
   std::string problem = node.claims.DescribeConflict();
   if (member.is_available && node.heartbeat.is_certificate_expired)
@@ -273,7 +273,8 @@ wire::ClusterDescriptionT Membership::DescribeNode(const std::string& name) cons
     if (!IsListed(node.listed.member)) continue;
     ++description.node_count;
     description.address_count += node.listed.member.addresses.size();
-    if (node.listed.member.name == name) description.nodes = {GetNodeStatus(node)};
+    if (node.listed.member.name == name)
+      description.nodes = {GetNodeStatus(node, /*is_compact=*/false)};
   }
   return description;
 }

@@ -38,7 +38,7 @@ class Membership {
 
   // Returns a wire::MemberUpdate. Hosts that have the same list share one buffer.
   Buffer GetSerializedUpdate(const wire::MemberRequestT& request);
-  [[nodiscard]] std::vector<wire::NodeStatusT> GetNodeStatuses() const;
+  [[nodiscard]] std::vector<wire::NodeStatusT> GetNodeStatuses(bool is_compact) const;
   // Sets the counts, and the status of the node `name`.
   [[nodiscard]] wire::ClusterDescriptionT DescribeNode(const std::string& name) const;
   // Returns whether no running node can observe the processes that hold `group`.
@@ -71,14 +71,14 @@ class Membership {
   [[nodiscard]] std::optional<Member> GetChange(const Node& node) const;
   // Writes one transaction, and returns whether changes may remain.
   Task<Result<bool>> WriteChanges();
-  [[nodiscard]] wire::MemberUpdateT MakeUpdate(uint64_t base_number) const;
-  [[nodiscard]] wire::NodeStatusT GetNodeStatus(const Node& node) const;
+  [[nodiscard]] wire::MemberUpdateT MakeUpdate(uint64_t base_number, bool is_compact) const;
+  [[nodiscard]] wire::NodeStatusT GetNodeStatus(const Node& node, bool is_compact) const;
   [[nodiscard]] bool IsRecent(Duration time) const;
 
   ServiceContext& context_;
   std::map<std::string, Node> nodes_;
   std::unordered_map<std::string, Duration> heartbeat_times_by_boot_id_;
-  std::map<uint64_t, Buffer> updates_by_base_;
+  std::map<std::pair<uint64_t, bool>, Buffer> updates_;  // By base number and `is_compact`.
   MemberHead head_;
   uint64_t announced_number_ = 0;  // In heartbeat replies. It changes once per update interval.
   Revision head_revision_ = 0;

@@ -133,6 +133,94 @@ TEST_F(MembershipTest, MassRestartAfterAnAbsenceTransfersOnlyAvailability) {
   EXPECT_LT(link.received_bytes - join_bytes, join_bytes / 4);
 }
 
+// Adds members that send heartbeats over one connection to each metadata node, and hold no list.
+class LargeMembershipTest : public MembershipTest {
+ protected:
+  [[nodiscard]] Member MakeMember(size_t index) const {
+    Member member{.name = std::format("gpu-{:05}", index), .rack = "rack"};
+    for (size_t thread = 0; thread < 32; ++thread) {
+      member.addresses.Append(
+          std::format("{:x<{}}:{}", member.name, host_size, 7500 + (thread * port_stride)));
+    }
+    return member;
+  }
+
+  // With `is_compact` false, the members have the protocol of 1f1213b.
+  void AddMembers(size_t count, bool is_compact = true) {
+    for (size_t index = 0; index < count; ++index) {
+      if (index % 4096 == 0) connections.emplace_back(process, Security{});
+      const Member member = MakeMember(member_tasks.size());
+      TaskGroup& tasks = member_tasks.emplace_back();
+      for (const Address& address : addresses)
+        tasks.Spawn(SendHeartbeats(connections.back(), address, member, is_compact));
+    }
+    for (int step = 0; step < 120 && CountMembers(observer) < member_tasks.size() + 2; ++step)
+      simulator.RunFor(500ms);
+    ASSERT_EQ(CountMembers(observer), member_tasks.size() + 2);
+  }
+
+  Task<> SendHeartbeats(RpcClient& rpc, Address address, Member member, bool is_compact) {
+    wire::HeartbeatT heartbeat{.member = SerializeToString(EncodeMember(member, is_compact))};
+    while (true) {
+      const auto reply = DecodeReply<wire::HeartbeatReplyT>(co_await rpc.CallUnary(
+          address, kHeartbeat.GetId(), {Serialize(heartbeat)}, is_compact ? 1min : 3s));
+      ++(reply ? reply_count : failure_count);
+      heartbeat.member_list_number = reply ? reply->member_list_number : 0;
+      if (reply && is_compact) heartbeat.interval_ms = reply->interval_ms;
+      co_await process.clock().Sleep(100ms);
+    }
+  }
+
+  static size_t CountMembers(const Host& host) { return host.agent->GetMembers()->members.size(); }
+
+  template <typename Request, typename Reply>
+  Result<Message> CallMetadataNode(ControlMethod<Request, Reply> method, Request request) {
+    return Run(
+        connections.back().CallUnary(addresses[0], method.GetId(), {Serialize(request)}, 1min));
+  }
+
+  SimProcess& process = simulator.AddMachine("members").AddProcess();
+  std::list<RpcClient> connections;
+  size_t port_stride = 1;
+  size_t host_size = 24;
+  size_t reply_count = 0;
+  size_t failure_count = 0;
+  std::list<TaskGroup> member_tasks;
+};
+
+TEST_F(LargeMembershipTest, HostJoinsAListThatExceedsAFrame) {
+  // Ports that are not consecutive form no ranges.
+  constexpr size_t kMemberCount = 2'100;
+  port_stride = 2;
+  host_size = 250;
+  AddMembers(kMemberCount);
+  Host& host = AddHost("c");
+  simulator.RunFor(3s);
+  EXPECT_THAT(host.agent->CheckJoined(), IsOk());
+  EXPECT_EQ(Require(AddReader(host, 100).GetMembers())->members.back(),
+            MakeMember(kMemberCount - 1));
+  EXPECT_EQ(Require(client.GetClusterStatus()).nodes.size(), kMemberCount + 3);
+  EXPECT_GT(CallMetadataNode(kGetMembers, {.is_compact = true})->size(), kMaxMessageHeaderSize);
+  EXPECT_THAT(CallMetadataNode(kGetMembers, {}).error().message, testing::EndsWith("upgrade it"));
+  EXPECT_THAT(CallMetadataNode(kGetClusterStatus, {}).error().message,
+              testing::EndsWith("upgrade it"));
+}
+
+TEST_F(LargeMembershipTest, OnlyCallersOfAnEarlierReleaseReceiveEveryAddress) {
+  AddMembers(50, /*is_compact=*/false);
+  AddMembers(50);
+  const Result<Message> compact_reply = CallMetadataNode(kGetMembers, {.is_compact = true});
+  EXPECT_LT(compact_reply->size(), 102 * 128);
+  const auto update = DecodeReply<wire::MemberUpdateT>(CallMetadataNode(kGetMembers, {}));
+  const ClusterStatus status = Require(client.GetClusterStatus());
+  for (size_t index = 0; index < 100; ++index) {
+    const Member expected = MakeMember(index);
+    EXPECT_EQ(update->members[index + 2].addresses, expected.addresses.ToVector());
+    EXPECT_EQ(status.nodes[index + 2].addresses, expected.addresses.ToVector());
+    EXPECT_EQ(observer.agent->GetMembers()->members[index + 2], expected);
+  }
+}
+
 TEST(MemberCacheTest, UpdateOfADifferentListLeadsToARequestForTheWholeList) {
   MemberCache cache;
   const Member member{.name = "a", .addresses = {"a:7000"}};

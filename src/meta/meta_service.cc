@@ -157,7 +157,8 @@ void MetaService::RegisterMethods() {
       kGetMembers,
       [this](wire::MemberRequestT request, const PeerIdentity&) -> Task<Result<Buffer>> {
         if (!services_) co_return MakeStartupError();
-        co_return services_->membership.GetSerializedUpdate(request);
+        co_return CheckMemberReplySize(services_->membership.GetSerializedUpdate(request),
+                                       request.is_compact);
       });
   RegisterClusterMethod(
       kProbeSource, [this](wire::EmptyT, const PeerIdentity&) -> Task<Result<wire::EmptyT>> {
@@ -207,9 +208,13 @@ void MetaService::RegisterMethods() {
                       Durability::kSource);
   RegisterEpochMethod(kCollectGarbage, std::identity(), &Services::CollectGarbage);
   RegisterEpochMethod(kAdoptInheritedData, &Services::context, AdoptInheritedData);
-  RegisterClusterMethod(kGetClusterStatus, [this](const wire::EmptyT&, const PeerIdentity&) {
-    return GetClusterStatus();
-  });
+  RegisterClusterMethod(
+      kGetClusterStatus,
+      [this](wire::StatusRequestT request, const PeerIdentity&) -> Task<Result<Buffer>> {
+        co_return (co_await GetClusterStatus(request.is_compact)).and_then([&](const auto& status) {
+          return CheckMemberReplySize(Serialize(status), request.is_compact);
+        });
+      });
   RegisterClusterMethod(kRecoverCatalog, std::bind_front(&MetaService::HandleRecover, this));
 }
 
@@ -253,7 +258,7 @@ Task<Result<wire::ClusterIdentityT>> MetaService::IdentifyCluster(wire::ClusterI
       .cluster_id = epoch.cluster_id, .metadata = known_addresses_.list(), .epoch_id = epoch.id};
 }
 
-Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
+Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus(bool is_compact) {
   wire::ClusterStatusT status{.source = DescribeSource(config_.source)};
   const std::shared_ptr<EpochServices> services = services_;
   const Result<CatalogReply> probe =
@@ -307,7 +312,7 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus() {
     status.problems.push_back("the source is unavailable: " + source.error().message);
   status.problems.insert(status.problems.end(), handshake_problems.begin(),
                          handshake_problems.end());
-  status.nodes = services->membership.GetNodeStatuses();
+  status.nodes = services->membership.GetNodeStatuses(is_compact);
   status.unsupported_etcd_version = services->context.space.usage().unsupported_version;
   status.clients = client_activity_.GetReports();
   const RetentionBacklog backlog = FindRetentionBacklog(services->context.cache.states());

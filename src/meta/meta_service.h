@@ -59,7 +59,7 @@ class MetaService {
   void RegisterEpochMethod(ControlMethod<Request, Reply> method, Component component,
                            Function function, Durability durability = Durability::kCatalog);
   Task<Result<wire::ClusterIdentityT>> IdentifyCluster(wire::ClusterIdentityT request);
-  Task<Result<wire::ClusterStatusT>> GetClusterStatus();
+  Task<Result<wire::ClusterStatusT>> GetClusterStatus(bool is_compact);
   // Returns once this node serves the new epoch, and the running hosts have reported.
   Task<Result<wire::RecoverReplyT>> HandleRecover(wire::RecoverRequestT request,
                                                   const PeerIdentity& peer);

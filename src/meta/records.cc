@@ -4,7 +4,23 @@
 
 namespace tidepool {
 
-// NOLINTBEGIN: the library's macros define the conversions.
+// NOLINTBEGIN: the library defines the names of these functions, and its macros the others.
+// An element is an address, or an array of the first address of a range and its count.
+static void to_json(nlohmann::json& json, const AddressList& addresses) {
+  json = nlohmann::json::array();
+  for (const auto& [first, count] : addresses.ranges())
+    json.push_back(count == 1 ? nlohmann::json(first) : nlohmann::json::array({first, count}));
+}
+
+static void from_json(const nlohmann::json& json, AddressList& addresses) {
+  addresses = {};
+  for (const nlohmann::json& element : json) {
+    const Status status = addresses.AppendRange(
+        element.is_string() ? AddressRange{element} : AddressRange{element.at(0), element.at(1)});
+    if (!status) throw nlohmann::json::other_error::create(501, status.error().message, &element);
+  }
+}
+
 NLOHMANN_JSON_SERIALIZE_ENUM(VersionState, {{VersionState::kCommitting, "committing"},
                                             {VersionState::kLive, "live"},
                                             {VersionState::kDeleting, "deleting"},
@@ -55,6 +71,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, role, addresses, rack, capacity
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberHead, number, last_removal_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRecord, member, list_number,
                                                 description_number)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberChange, previous_revision, records)
 // NOLINTEND
 
 template <typename Record>
@@ -92,6 +109,7 @@ template struct RecordCodec<AdoptionRecord>;
 template struct RecordCodec<ClusterRecord>;
 template struct RecordCodec<MemberHead>;
 template struct RecordCodec<MemberRecord>;
+template struct RecordCodec<MemberChange>;
 
 std::string FormatSequenceNumber(uint64_t number) { return std::format("{:012}", number); }
 

@@ -54,6 +54,7 @@ TEST(RecordsTest, ReadsCatalogRecordsThatLackOptionalFields) {
       "member":{"addresses":["a:7000"],"capacity":9,"is_available":true,"name":"a","rack":"r1",
                 "role":"regional"}})");
   EXPECT_EQ(member.GetDescriptionNumber(), 7);
+  EXPECT_EQ(member.member.addresses, AddressList{"a:7000"});
 }
 
 TEST(RecordsTest, ReadsClusterRecordsOfEveryEarlierFormat) {

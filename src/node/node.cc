@@ -105,8 +105,7 @@ Task<Status> Node::StartShards(EventLoop* event_loop) {
                           : ShardRunner::CreateThreaded(*event_loop, *context_, index));
   }
   const Status status = co_await CallShards(shards_, &NodeShard::Start);
-  for (const auto& runner : shards_)
-    member_.addresses.push_back(runner->shard().advertised_address());
+  for (const auto& runner : shards_) member_.addresses.Append(runner->shard().advertised_address());
   co_return status;
 }
 

@@ -8,6 +8,26 @@
 #include "rpc/client_connection.h"
 
 namespace tidepool {
+namespace {
+
+// Joins the frames of a header that exceeds kMaxMessageHeaderSize.
+Task<Result<std::optional<Message>>> ReceiveUnaryReply(ClientCall& call) {
+  std::string header;
+  while (true) {
+    Result<std::optional<Message>> reply = co_await call.Receive();
+    if (!reply) co_return reply;
+    std::optional<Message>& message = *reply;
+    const bool is_last = !message || message->header.size() < kMaxMessageHeaderSize;
+    if (is_last && header.empty()) co_return reply;
+    if (message) header += AsString(message->header.span());
+    if (const Status valid = CheckUnaryReplySize(header.size()); !valid)
+      co_return std::unexpected(valid.error());
+    if (is_last)
+      co_return Message{Buffer::FromString(std::move(header)), message.value_or(Message{}).payload};
+  }
+}
+
+}  // namespace
 
 ClientCall::ClientCall(RpcClient& client, std::unique_ptr<ClientCallState> state)
     : client_(&client), state_(std::move(state)) {}
@@ -61,7 +81,7 @@ Task<Result<Message>> RpcClient::CallUnary(Address address, Method method, Messa
   const boost::scope::defer_guard on_exit([&] {
     if (may_have_reached_server) *may_have_reached_server = call.MayHaveReachedServer();
   });
-  auto reply = co_await WithTimeout(runtime_.clock(), timeout, call.Receive());
+  auto reply = co_await WithTimeout(runtime_.clock(), timeout, ReceiveUnaryReply(call));
   if (!reply && reply.error().code == ErrorCode::kDeadlineExceeded) {
     co_return AddContext(reply.error(), address);
   }

@@ -27,6 +27,12 @@ void RpcServer::RegisterUnary(Method method, RoleSet allowed_roles, UnaryHandler
                  [handler = std::move(handler)](ServerCall& call) -> Task<Status> {
                    auto reply = co_await handler(call);
                    if (!reply) co_return std::unexpected(reply.error());
+                   Buffer& header = reply->header;
+                   if (Status valid = CheckUnaryReplySize(header.size()); !valid) co_return valid;
+                   while (header.size() >= kMaxMessageHeaderSize) {
+                     co_await call.Send({header.Slice(0, kMaxMessageHeaderSize)});
+                     header = header.Slice(kMaxMessageHeaderSize);
+                   }
                    call.SetLastReply(std::move(*reply), kNoDeadline);
                    co_return Status{};
                  });

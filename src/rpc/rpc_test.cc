@@ -66,6 +66,28 @@ TEST_F(RpcTest, EchoesMessagesOfEverySize) {
   EXPECT_EQ(server_->connection_count(), 1);
 }
 
+TEST_F(RpcTest, UnaryReplySpansFramesUpToItsLimit) {
+  constexpr Method kGetReply{4};
+  Buffer header;
+  server_->RegisterUnary(kGetReply, kAllRoles, [&](ServerCall&) -> Task<Result<Message>> {
+    co_return Message{header, Buffer::FromString("payload")};
+  });
+  const auto fetch_reply = [&] {
+    return simulator_.Run(client_.CallUnary(kAddress, kGetReply, {}, 1min));
+  };
+  for (const size_t size : {kMaxMessageHeaderSize, (2 * kMaxMessageHeaderSize) + 1}) {
+    std::string text(size, 0);
+    std::ranges::generate(text, [&] { return static_cast<char>(simulator_.random()()); });
+    header = Buffer::FromString(text);
+    const Result<Message> reply = fetch_reply();
+    ASSERT_TRUE(reply) << reply.error().message;
+    EXPECT_TRUE(AsString(reply->header.span()) == text);
+    EXPECT_EQ(AsString(reply->payload.span()), "payload");
+  }
+  header = Buffer::Allocate(kMaxUnaryReplyHeaderSize + 1);
+  EXPECT_THAT(fetch_reply().error().message, testing::HasSubstr("exceeds the limit of 268435456"));
+}
+
 TEST_F(RpcTest, DeliversRepliesBeforeTheError) {
   ClientCall call = client_.StartCall(kAddress, kStreamPayloads, {});
   for (int index = 0; index < kPayloadCount; ++index) {

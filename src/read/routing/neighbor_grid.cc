@@ -60,7 +60,7 @@ bool NeighborGrid::CountSmallFetch() {
   return ++small_fetch_count_ > router_.host_count();
 }
 
-const Address& NeighborGrid::GetAddress(const Member& host) const {
+Address NeighborGrid::GetAddress(const Member& host) const {
   return host.addresses[shard_index_ % host.addresses.size()];
 }
 

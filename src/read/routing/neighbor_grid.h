@@ -32,7 +32,7 @@ class NeighborGrid {
   // Returns whether small fetches are so frequent that a connection to every host would be in use.
   bool CountSmallFetch();
 
-  [[nodiscard]] const Address& GetAddress(const Member& host) const;
+  [[nodiscard]] Address GetAddress(const Member& host) const;
 
   // They are the first contacts of a herd.
   Task<> ProbeTreeNeighbors();
