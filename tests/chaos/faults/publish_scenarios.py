@@ -99,7 +99,7 @@ async def pause_writer_past_cleanup(cluster):
             await collect_until_removed(cluster, set(cluster.list_blobs(dataset)) - published_blobs)
         numbers = await cluster.clients[0].list_versions(dataset)
         cluster.recorder.record_assertion(
-            Promise.DURABLE_PUBLISH, "the writer is fenced", numbers == [1]
+            Promise.DURABLE_PUBLISH, "the writer is fenced", numbers == [get_first_number(dataset)]
         )
 
 
