@@ -95,6 +95,10 @@ Status CompareIdentities(const std::vector<Address>& addresses,
   return {};
 }
 
+bool HasRecoveryTimedOut(const Error& error, Duration elapsed) {
+  return error.message.ends_with(kRecoveryInstruction) && elapsed >= kRecoveryTimeout;
+}
+
 }  // namespace
 
 MetaChannel::MetaChannel(Runtime& runtime, RpcClient& rpc, std::vector<Address> addresses,
@@ -154,8 +158,7 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
         reply.error().code == ErrorCode::kUnavailable) {
       deadline = clock.Now() + retry_timeout_;
     }
-    const bool needs_recovery = reply.error().message.ends_with(kRecoveryInstruction);
-    if (clock.Now() >= deadline || (needs_recovery && clock.Now() >= start + kRecoveryTimeout)) {
+    if (clock.Now() >= deadline || HasRecoveryTimedOut(reply.error(), clock.Now() - start)) {
       co_return AddContext(MakeRetryable(reply.error()),
                            std::format("metadata service at {}", address));
     }

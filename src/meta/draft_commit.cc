@@ -290,6 +290,74 @@ std::string ComputeWritersDigest(const std::vector<std::string>& writers) {
   return EncodeHex(ComputeSha256(AsBytes(names)));
 }
 
+// What a commit has read and computed outside its transaction.
+struct PreparedCommit {
+  const wire::CommitRequestT& request;
+  const Permissions& permissions;
+  TimePoint start;
+  const DatasetState& state;
+  const DraftRecord& draft;
+  const std::map<std::string, wire::WriterRequestT>& writer_requests;
+  const std::string& last_writer;
+  const CommitInputs& inputs;
+  const CommitVersions& versions;
+  bool is_parent_readable = false;
+  const Result<MergedManifest>& manifest;
+  uint64_t used_blob_count = 0;
+  const Status& validation;
+};
+
+// Appends the version, or refuses the commit. Returns false if it must be prepared again.
+Result<bool> AssignNumber(ServiceContext& context, const PreparedCommit& commit,
+                          DatasetTransaction& transaction) {
+  const wire::CommitRequestT& request = commit.request;
+  const DatasetState& state = commit.state;
+  const DraftRecord& draft = commit.draft;
+  const CommitInputs& inputs = commit.inputs;
+  const CommitVersions& versions = commit.versions;
+  const Result<MergedManifest>& manifest = commit.manifest;
+  // Checked first, because the merge of a fenced draft fails once its blobs are collected.
+  const auto open_draft =
+      FindCommittableDraft(transaction.state(), request.attempt, commit.permissions);
+  if (!open_draft) return std::unexpected(open_draft.error());
+  const DatasetState& current = transaction.state();
+  const std::string& last_writer = transaction.GetValue(GetLastWriterKey(request.attempt));
+  if (HasNewReservation(state, current) || last_writer != commit.last_writer) return false;
+  if (IsStale(versions, current, draft)) {
+    transaction.MutateHead().reservation =
+        MakeReservation(state, request.attempt, context.runtime.clock().Now() - commit.start);
+    return false;
+  }
+  // With an unreadable parent the draft is aborted, or it would hold that version once deleted.
+  if (!manifest && commit.is_parent_readable)
+    return RefuseRequest(transaction, **open_draft, request, manifest.error());
+  const Status status = commit.validation.and_then(
+      [&] { return CheckSuccessorsAreRetained(current, request, inputs, context.epoch().number); });
+  if (!status) return RefuseInvalidCommit(transaction, **open_draft, request, status.error());
+  if (std::ranges::contains((*open_draft)->refused_request_ids, request.request_id)) {
+    return MakeError(ErrorCode::kConflict,
+                     "draft {:?} was incomplete when this commit began; repeat it", draft.name);
+  }
+  const Result<uint64_t> number = GetNextNumber(context.epoch(), current.head.last_version);
+  if (!number) return std::unexpected(number.error());
+  transaction.SetRecordState(**open_draft, DraftState::kCommitted);
+  AppendVersion(transaction, draft.owner,
+                {.number = *number,
+                 .attempt = request.attempt,
+                 .draft = draft.name,
+                 .writers_digest = ComputeWritersDigest(request.writers),
+                 .manifest_root_base64 = EncodeBase64(manifest->root),
+                 .object_count = manifest->totals.object_count,
+                 .total_bytes = manifest->totals.byte_count,
+                 .is_checkpoint = versions.is_checkpoint,
+                 .round_id = context.round_id(),
+                 .is_partial = request.is_partial.value_or(versions.is_parent_partial),
+                 .token = draft.has_random_token ? "" : draft.token,
+                 .has_random_token = draft.has_random_token});
+  ScheduleSweep(transaction.MutateHead(), commit.writer_requests, commit.used_blob_count);
+  return true;
+}
+
 }  // namespace
 
 Task<Result<wire::VersionT>> DraftService::CommitDraft(wire::CommitRequestT request,
@@ -490,48 +558,21 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
     recorded = co_await context_.records.RollForward(request.dataset);
   if (!recorded) co_return std::unexpected(recorded.error());
 
-  const auto assign_number = [&](DatasetTransaction& transaction) -> Result<bool> {
-    // Checked first, because the merge of a fenced draft fails once its blobs are collected.
-    const auto open_draft = FindCommittableDraft(transaction.state(), request.attempt, permissions);
-    if (!open_draft) return std::unexpected(open_draft.error());
-    const DatasetState& current = transaction.state();
-    const std::string& last_writer = transaction.GetValue(GetLastWriterKey(request.attempt));
-    if (HasNewReservation(state, current) || last_writer != writers->last_writer) return false;
-    if (IsStale(versions, current, **draft)) {
-      transaction.MutateHead().reservation =
-          MakeReservation(state, request.attempt, context_.runtime.clock().Now() - start);
-      return false;
-    }
-    // With an unreadable parent the draft is aborted, or it would hold that version once deleted.
-    if (!manifest && parent_audit)
-      return RefuseRequest(transaction, **open_draft, request, manifest.error());
-    const Status status = valid.and_then([&] {
-      return CheckSuccessorsAreRetained(current, request, *inputs, context_.epoch().number);
-    });
-    if (!status) return RefuseInvalidCommit(transaction, **open_draft, request, status.error());
-    if (std::ranges::contains((*open_draft)->refused_request_ids, request.request_id)) {
-      return MakeError(ErrorCode::kConflict,
-                       "draft {:?} was incomplete when this commit began; repeat it",
-                       (*draft)->name);
-    }
-    const Result<uint64_t> number = GetNextNumber(context_.epoch(), current.head.last_version);
-    if (!number) return std::unexpected(number.error());
-    transaction.SetRecordState(**open_draft, DraftState::kCommitted);
-    AppendVersion(transaction, (*draft)->owner,
-                  {.number = *number,
-                   .attempt = request.attempt,
-                   .draft = (*draft)->name,
-                   .writers_digest = ComputeWritersDigest(request.writers),
-                   .manifest_root_base64 = EncodeBase64(manifest->root),
-                   .object_count = manifest->totals.object_count,
-                   .total_bytes = manifest->totals.byte_count,
-                   .is_checkpoint = versions.is_checkpoint,
-                   .round_id = context_.round_id(),
-                   .is_partial = request.is_partial.value_or(versions.is_parent_partial),
-                   .token = (*draft)->has_random_token ? "" : (*draft)->token,
-                   .has_random_token = (*draft)->has_random_token});
-    ScheduleSweep(transaction.MutateHead(), writers->requests, used_blob_count);
-    return true;
+  const PreparedCommit commit{.request = request,
+                              .permissions = permissions,
+                              .start = start,
+                              .state = state,
+                              .draft = **draft,
+                              .writer_requests = writers->requests,
+                              .last_writer = writers->last_writer,
+                              .inputs = *inputs,
+                              .versions = versions,
+                              .is_parent_readable = parent_audit.has_value(),
+                              .manifest = manifest,
+                              .used_blob_count = used_blob_count,
+                              .validation = valid};
+  const auto assign_number = [&](DatasetTransaction& transaction) {
+    return AssignNumber(context_, commit, transaction);
   };
   co_return co_await context_.datasets.UpdateRecords(request.dataset, 2, assign_number,
                                                      {GetLastWriterKey(request.attempt)});

@@ -19,7 +19,7 @@ COMMAND_TIMEOUT_S = 240
 SANITIZER_REPORT = re.compile(r"(ERROR|WARNING): \w+Sanitizer|: runtime error: ")
 # For tests that check the report of `tidepool gc`, which omits what a background collection freed.
 WITHOUT_BACKGROUND_COLLECTION = "--set=meta.gc_interval=0"
-# For a cluster whose source, or a copy of it, is recovered into another etcd, which waits that long.
+# A recovery of the source, or of a copy of it, into another etcd waits for this lease.
 WITH_SHORT_LEASE = "--set=meta.source_lease=2s"
 # A recovery skips at least this many version numbers.
 MIN_NUMBER_GAP = 10**8
