@@ -449,6 +449,7 @@ def test_version_that_a_partial_backup_omits_keeps_its_blobs(cluster, source):
     erase_catalog(cluster)
     remove_index(source)
     (path,) = source.glob("control/*/datasets/model/versions/*3.1")
+    late_record = path.read_bytes()
     path.unlink()
     blobs = list_blobs(source)
     cluster.start()
@@ -458,6 +459,13 @@ def test_version_that_a_partial_backup_omits_keeps_its_blobs(cluster, source):
     assert cluster.list_versions("model") == [2]
     assert cluster.run_json("gc")["unadopted_bytes"] > 0
     assert list_blobs(source) == blobs
+
+    path.write_bytes(late_record)
+    assert path.name in cluster.run(*ADOPTING_GC, exit_code=5).stderr
+    cluster.run("recover", "--accept-loss")
+    cluster.run(*ADOPTING_GC)
+    (pin,) = [pin for pin in cluster.run_json("pin", "list", "model@3") if pin["is_named"]]
+    assert cluster.run("cat", "model/weights", "--pin", pin["name"]).stdout == b"3"
 
 
 def test_damaged_records_without_a_checksum_or_catalog_free_nothing(cluster, source):
