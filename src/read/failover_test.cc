@@ -163,7 +163,7 @@ TEST_P(FailoverTest, LateProgressOnACongestedLinkCostsOneBlock) {
   EXPECT_EQ(cluster_->GetSourceBytes(), kMiB + kBlockSize);
 }
 
-// Expected to fail: see "Known issues" in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_P(FailoverTest, BulkReadMeetsTheBoundWhenPeersAnswerLate) {
   StartCluster(16 * kMiB, {.host_count = 16, .memory_size = 64 * kMiB});
   ForEachMachine([&](ClusterMachine& machine) {
