@@ -7,8 +7,10 @@ new element, so an element that disappears is a lost update.
 import collections
 import contextlib
 import itertools
+import queue
 import random
-from multiprocessing.pool import ThreadPool
+import threading
+from concurrent.futures import Future
 
 import fsspec
 import pytest
@@ -19,6 +21,30 @@ FILE_COUNT = 6
 STEP_COUNT = 16
 THREAD_COUNT = 3
 OTHER_PROCESS = "other process"
+
+
+class WriterThread(threading.Thread):
+    """Runs all its calls as one writer, whereas each job of a pool is another."""
+
+    def __enter__(self):
+        self._calls = queue.SimpleQueue()
+        self.start()
+        return self
+
+    def __exit__(self, *_):
+        self._calls.put(None)
+        self.join()
+
+    def run(self):
+        for future, function, arguments in iter(self._calls.get, None):
+            try:
+                future.set_result(function(*arguments))
+            except Exception as error:
+                future.set_exception(error)
+
+    def run_call(self, function, arguments):
+        self._calls.put((future := Future(), function, arguments))
+        return future.result()
 
 
 class History:
@@ -79,17 +105,17 @@ class History:
         if action == "other_process":
             self._replace_elsewhere(stored | {self._create_element(OTHER_PROCESS)})
         elif action == "new_scope":  # The remedy is never refused.
-            thread.apply(self._update_in_new_scope, (element, self._random.random() < 0.5))
+            thread.run_call(self._update_in_new_scope, (element, self._random.random() < 0.5))
             assert self._read_stored_elements() == stored | {element}
         elif action == "append":
-            thread.apply(write_url, (self._path, bytes([element]), "ab"))
+            thread.run_call(write_url, (self._path, bytes([element]), "ab"))
         elif action == "read" or not values:
-            thread.apply(self._read_value, (instance,))
+            thread.run_call(self._read_value, (instance,))
         else:
             value = self._random.choice(values) | {element}
             outcome = self._random.choice(["direct", "direct", "commit", "rollback"])
             try:
-                thread.apply(self._write_value, (instance, value, outcome))
+                thread.run_call(self._write_value, (instance, value, outcome))
             except REFUSALS:
                 outcome = "refusal"
             self.outcomes[outcome] += 1
@@ -104,7 +130,7 @@ def test_write_erases_only_its_writers_own_changes(client, dataset, publish_obje
     publish_objects({"other": b""}).close()
     random_generator, outcomes = random.Random(seed), collections.Counter()
     with contextlib.ExitStack() as stack:
-        threads = [stack.enter_context(ThreadPool(1)) for _ in range(THREAD_COUNT)]
+        threads = [stack.enter_context(WriterThread()) for _ in range(THREAD_COUNT)]
         for index in range(FILE_COUNT):
             history = History(client, dataset, str(index), random_generator, threads)
             for _ in range(STEP_COUNT):

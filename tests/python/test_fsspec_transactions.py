@@ -176,6 +176,21 @@ def test_rolled_back_coroutine_cannot_join_the_retry(file_system, url, is_delega
     assert read_files(url) == [b"old", b"old"]
 
 
+def test_rolled_back_task_cannot_write_through_an_earlier_instance(file_system, url):
+    async def write_file():
+        earlier_instance.pipe(f"{url}/a", b"late")
+
+    async def roll_back_transaction():
+        with roll_back(file_system):
+            task = asyncio.create_task(write_file())
+        with pytest.raises(InvalidArgumentError, match="rolled back"):
+            await task
+
+    earlier_instance = fsspec.filesystem("tidepool")
+    asyncio.run(roll_back_transaction())
+    assert read_files(url) == [b"old", b"old"]
+
+
 def test_anyio_worker_writes_after_rollback(file_system, url):
     anyio = pytest.importorskip("anyio")
 
