@@ -16,10 +16,10 @@ with or without a header, since memory-mapped arrays often get that name. A head
 objects are not inspected, which is the remedy for tokens that equal NumPy's magic number.
 
 The first design missed a shard that is cut to less than one window: no read ever reaches it, so the check at the first read
-does not run. The constructor therefore inspects up to 32 such objects, besides its 32 others.
+does not run. The constructor therefore inspects up to 32 such objects, besides its 32 others. That missed a truncated one among more than 31. If the
+sample has a `.npy` header, it now inspects every object without a window. Raw datasets, and shards of at least one window, cost no further read.
 
 **Remaining.** An archive that is named `.bin`, or has no extension, is read as tokens. Every byte string is a valid array, and
-`np.fromfile` returns the same values (`test_control_numpy_also_reads_a_misnamed_archive_as_tokens`). Among more than 31 objects
-without a window, a truncated one can be missed.
+`np.fromfile` returns the same values (`test_control_numpy_also_reads_a_misnamed_archive_as_tokens`).
 
 **Tests.** tests/python/test_token_files.py.

@@ -41,6 +41,21 @@ def test_other_name_is_refused_until_it_is_declared_raw(publish_objects, key):
     assert read_tokens(version, raw_pattern=suggested_pattern) == TOKENS.tolist()
 
 
+@pytest.mark.parametrize("template", ["train.bin_{}", "llama3.1-{}"])
+def test_shard_number_is_no_file_type(publish_objects, template):
+    version = publish_objects({template.format(index): TOKENS for index in range(2)})
+    assert read_tokens(version) == TOKENS.tolist() * 2
+
+
+@pytest.mark.parametrize("template", ["shard.tok.{:03}", "shard.Tok.part{}", "shard.[tok]_{}"])
+def test_suggested_raw_pattern_matches_every_shard(publish_objects, template):
+    version = publish_objects({template.format(index): TOKENS for index in range(2)})
+    with pytest.raises(tidepool.InvalidArgumentError, match="not known to be") as raised:
+        TokenWindowDataset(version, 10)
+    suggested_pattern = str(raised.value).rpartition("raw_pattern=")[2].strip("'")
+    assert read_tokens(version, raw_pattern=suggested_pattern) == TOKENS.tolist() * 2
+
+
 def test_declaration_does_not_admit_other_listed_objects(publish_objects):
     version = publish_objects({"0.tok": TOKENS, "README": b"text" * 10})
     with pytest.raises(tidepool.InvalidArgumentError, match="different file types"):
@@ -61,6 +76,13 @@ def test_npy_shard_of_another_size_than_its_header_is_refused(publish_objects, s
     shards = {f"{index:02}.npy": encode_npy(TOKENS) for index in range(shard_count)}
     version = publish_objects(shards | {"01.npy": (encode_npy(TOKENS) * 2)[:size]})
     with pytest.raises(tidepool.MalformedDataError, match=rf"01\.npy' has {size} bytes.*328"):
+        read_tokens(version, header_size=128)
+
+
+def test_truncated_npy_shard_among_many_without_a_window_is_refused(publish_objects):
+    shards = {f"{index:02}.npy": encode_npy(TOKENS[: 5 + index // 90 * 95]) for index in range(100)}
+    version = publish_objects(shards | {"01.npy": encode_npy(TOKENS)[:138]})
+    with pytest.raises(tidepool.MalformedDataError, match=r"01\.npy' has 138 bytes"):
         read_tokens(version, header_size=128)
 
 

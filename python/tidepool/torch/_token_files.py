@@ -4,6 +4,7 @@ Any bytes are valid tokens, so only a name, a declaration or a .npy header can s
 """
 
 import fnmatch
+import glob
 import io
 import math
 import re
@@ -21,13 +22,19 @@ NPY_HEADER_SIZE = 128  # What NumPy writes for an integer array of a few dimensi
 _MAX_NPY_HEADER_SIZE = 10_012  # NumPy refuses to parse a longer one.
 # Memory-mapped arrays without a header are often named ".npy" too.
 _RAW_EXTENSIONS = ("", ".bin", ".raw", ".npy")
-_SHARD_NUMBER_PATTERN = re.compile(r"(?:\.(?:part[-_]?)?\d+(?:-of-\d+)?)+\Z")
+_SHARD_NUMBER_PATTERN = re.compile(r"(?:[-_.](?:part[-_]?)?\d+(?:-of-\d+)?)+\Z", re.IGNORECASE)
 
 
-def _get_extension(key: str) -> str:
-    """Return the last suffix of the file name that is not a shard number such as ".part1"."""
-    name = _SHARD_NUMBER_PATTERN.sub("", key.rpartition("/")[2].lower())
-    return name[name.rindex(".") :] if "." in name else ""
+def _split_extension(key: str) -> tuple[str, str]:
+    """Return the last suffix that is no shard number, and the shard numbers after it."""
+    name = key.rpartition("/")[2]
+    stem = _SHARD_NUMBER_PATTERN.sub("", name)
+    return stem[stem.rindex(".") :] if "." in stem else "", name[len(stem) :]
+
+
+def _suggest_raw_pattern(key: str) -> str:
+    extension, shard_numbers = _split_extension(key)
+    return "*" + glob.escape(extension) + re.sub(r"\d+", "*", shard_numbers)
 
 
 def is_declared_raw(key: str, raw_pattern: str | None) -> bool:
@@ -43,7 +50,8 @@ def require_raw_names(
     """
     examples: dict[str | None, str] = {}
     for key in keys:
-        examples.setdefault(None if is_declared_raw(key, raw_pattern) else _get_extension(key), key)
+        extension = None if is_declared_raw(key, raw_pattern) else _split_extension(key)[0].lower()
+        examples.setdefault(extension, key)
         if is_listed and len(examples) > 1:
             raise InvalidArgumentError(
                 "the selected objects have different file types, such as {!r} and {!r}: select "
@@ -58,7 +66,7 @@ def require_raw_names(
                 f"object {key!r} is not known to be an array of dtype={dtype}: publish its tokens "
                 "uncompressed as .bin or .npy, or select other objects with prefix or keys. If it "
                 "is header_size bytes followed by such an array, match it with raw_pattern, as in "
-                f"raw_pattern={'*' + key[key.rindex('.') :]!r}"
+                f"raw_pattern={_suggest_raw_pattern(key)!r}"
             )
 
 

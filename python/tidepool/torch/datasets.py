@@ -4,7 +4,7 @@ import bisect
 import hashlib
 from array import array
 from collections.abc import Iterable
-from itertools import accumulate, repeat
+from itertools import accumulate, batched, repeat
 from typing import NamedTuple, Unpack
 
 import numpy as np
@@ -28,6 +28,7 @@ from tidepool.version import Version
 
 # A read for each of millions of objects would delay the start of a job.
 _MAX_INSPECTED_OBJECT_COUNT = 32
+_INSPECTION_BATCH_SIZE = 1024
 # Bounds the memory in which each process remembers the objects whose header it has inspected.
 _MAX_REMEMBERED_KEY_COUNT = 1 << 16
 
@@ -170,7 +171,6 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
         indexes = np.flatnonzero(objects.sizes)
         all_keys = (objects.get_key(int(index)) for index in indexes)
         require_raw_names(all_keys, self._dtype, self._raw_pattern, is_listed)
-        # An object without a window, such as a truncated one, is never read later.
         is_short = np.asarray(objects.sizes)[indexes] < self._header_size + self._window_size
         keys = {
             objects.get_key(index)
@@ -179,6 +179,9 @@ class TokenWindowDataset(ResumableDataset[torch.Tensor]):
         }
         self._inspected_keys: set[str] = set()
         self._has_npy_objects = self._inspect_headers(keys)
+        if self._has_npy_objects:  # No later read reaches a truncated object without a window.
+            for batch in batched(map(objects.get_key, indexes[is_short]), _INSPECTION_BATCH_SIZE):
+                self._inspect_headers(set(batch) - keys)
 
     def _inspect_headers(self, keys: set[str]) -> bool:
         """Verify the .npy headers of the undeclared `keys`, and return whether any has one."""
