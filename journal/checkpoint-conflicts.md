@@ -25,9 +25,17 @@ finds the dataset empty, does not depend on the bound.
 **Costs.**
 
 - A job that loads nothing and saves into a used dataset is refused once if that listing fails or is late, as during the 1.5 s failover
-  from a paused metadata node. The next call lists again, and `read_metadata` avoids the bound.
+  from a paused metadata node. A new client waits for every address's cluster id, so it does not matter which node is paused. Timing only the attempt
+  that answers fails like a repeated listing, and a bound above the failover widens the loss below. `allow_replacement` at the job's start avoids the bound.
 - Jobs that take turns on one dataset are refused, and so is a job whose predecessor commits after the job's load. Each must load the
-  other's checkpoint first. A forked child starts without a baseline.
+  other's checkpoint first. So are children that one process forks for successive saves.
+
+**Corrections,** after a model-run test:
+
+- The remedy was `read_metadata`, which raises if `latest` has no `.metadata`, so a job could never save after an export. `allow_replacement` reads no checkpoint.
+- A forked child started without a baseline, listed anew, and replaced the successor's checkpoint with its parent's state. It now inherits the baseline.
+  It does not share its parent's save ids, since a launcher may fork both a job and its successor.
+- Partial versions were skipped, but `fs.put` uploads a loadable checkpoint as one. Their `.metadata` now counts like any other.
 
 **No fix.** A successor that commits within that second is concurrent with the call. A process that is paused before its first call
 sends the same requests as one that starts after the successor.

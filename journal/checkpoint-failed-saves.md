@@ -13,10 +13,17 @@ nothing, and each later save failed and added a draft. No command showed them.
 | The coordinator aborts after the failed collective | Rejected. PyTorch calls no writer method then, so it needs another wrapper |
 | Every rank sends its error to `finish` | Rejected. All failures would appear as rank 0's |
 | **The failing rank aborts** | Chosen. The other ranks then get `ConflictError`, which would make a retryable failure look final. They pass it to `finish`, which runs only if no rank has failed |
-| **Each save aborts the earlier open checkpoint drafts** | Chosen for killed ranks. It does so before its own draft, which a full source refuses, and after the conflict check, so that an outdated job aborts nothing |
+| Each save first aborts the earlier open checkpoint drafts | Built for killed ranks, and removed: it lost a checkpoint (below) |
+| Abort a draft without recent uploads | Rejected. A slow writer and a dead one look the same |
+| **After its commit, a save aborts the drafts of other saves that began before it** | Chosen. They expect the `.metadata` that it has replaced, so none can commit |
 
-Of two overlapping saves, the one that begins later now wins, instead of the first to commit. A concurrent
-`publish --checkpoint` without a base is aborted too. Blobs that other ranks upload after the abort may need `tidepool gc`.
+I assumed that the conflict check before the abort kept an outdated job from aborting anything. A model-run tester showed that it does not until the
+successor has committed once: the outdated job aborted the successor's first save, became `latest`, and every later save of the successor conflicted.
+It also aborted a running `publish --checkpoint`, which expects nothing and can always commit.
+
+A draft's record does not show that it is a save's, so an unnamed save generates a recognizable name. A named one is fenced when the restarted job reuses
+the name. The cost is that a source which killed ranks have filled needs `tidepool draft abort`, since no save can commit there. Blobs that
+other ranks upload after an abort may need `tidepool gc`.
 
 ## A save conflicted with its own delayed commit
 

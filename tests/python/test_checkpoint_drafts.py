@@ -7,7 +7,7 @@ import torch
 import torch.distributed.checkpoint as dcp
 
 import tidepool
-from tidepool.torch import CheckpointWriter
+from tidepool.torch import CheckpointReader, CheckpointWriter
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 
@@ -17,13 +17,32 @@ import os, signal, sys, torch, torch.distributed.checkpoint as dcp
 from tidepool.torch import CheckpointWriter
 
 CheckpointWriter.finish = lambda *_, **__: os.kill(os.getpid(), signal.SIGKILL)
-writer = CheckpointWriter("model", draft="killed", config=sys.argv[1])
+writer = CheckpointWriter("model", draft=sys.argv[2] or None, config=sys.argv[1])
 dcp.save({"weight": torch.ones(1 << 20)}, storage_writer=writer)
 """
 
+PAUSED_JOB = """
+import sys, torch.distributed.checkpoint as dcp
+from tidepool.torch import CheckpointWriter
 
-def start_save(cluster, step, **options):
-    writer = CheckpointWriter("model", draft=f"step-{step}", config=cluster.client_config)
+class PausingPlanner(dcp.DefaultSavePlanner):
+    def finish_plan(self, new_plan):
+        input("has draft\\n")
+        return super().finish_plan(new_plan)
+
+writer = CheckpointWriter("model", config=sys.argv[1])
+dcp.save({"step": 1}, storage_writer=writer)
+input("saved\\n")
+try:
+    dcp.save({"step": 2}, storage_writer=writer, planner=PausingPlanner())
+except dcp.CheckpointException as error:
+    print(type(error.failures[0][0]).__name__)
+"""
+
+
+def start_save(cluster, step, is_named=True, **options):
+    draft_name = f"step-{step}" if is_named else None
+    writer = CheckpointWriter("model", draft=draft_name, config=cluster.client_config)
     state = {name: torch.full((1 << 20,), step) for name in ("first", "second")}
     return dcp.async_save(state, storage_writer=writer, **options)
 
@@ -44,18 +63,20 @@ def test_collection_frees_the_blobs_of_a_failed_save(start_cluster, monkeypatch,
     start_save(cluster, 2).result()
 
 
-@pytest.mark.parametrize("actor", ["operator", "successor"])
-def test_draft_of_a_killed_save_can_be_aborted(start_cluster, actor):
+@pytest.mark.parametrize(
+    ("actor", "draft_name"), [("operator", "step-0"), ("successor", "step-1"), ("successor", "")]
+)
+def test_draft_of_a_killed_save_can_be_aborted(start_cluster, actor, draft_name):
     cluster = start_cluster(host_count=1)
     client = tidepool.connect(cluster.client_config)
-    job = subprocess.run([sys.executable, "-c", KILLED_JOB, cluster.client_config])
+    job = subprocess.run([sys.executable, "-c", KILLED_JOB, cluster.client_config, draft_name])
     assert job.returncode == -signal.SIGKILL
     killed_blobs = set(cluster.list_blobs("model"))
     assert killed_blobs
     [killed_draft] = cluster.run_json("draft", "list", "model")
-    assert killed_draft["name"] == "killed"
     client.publish("model", draft="no-checkpoint")
     if actor == "operator":
+        assert killed_draft["name"] == draft_name
         cluster.run("draft", "abort", "model", exit_code=2)
         cluster.run("draft", "abort", killed_draft["handle"])
     else:
@@ -63,6 +84,35 @@ def test_draft_of_a_killed_save_can_be_aborted(start_cluster, actor):
     assert [draft.name for draft in client.list_drafts("model")] == ["no-checkpoint"]
     cluster.run("gc")
     assert killed_blobs.isdisjoint(cluster.list_blobs("model"))
+
+
+@pytest.mark.parametrize("base", [None, "latest"])
+def test_save_does_not_abort_a_draft_that_can_commit(start_cluster, base):
+    cluster = start_cluster(host_count=1)
+    client = tidepool.connect(cluster.client_config)
+    start_save(cluster, 1).result()
+    with client.publish("model", base=base, is_checkpoint=True) as draft:
+        draft.write("model.safetensors", b"weights")
+        start_save(cluster, 2).result()
+    assert draft.published.number == 3
+
+
+def test_outdated_job_does_not_abort_its_successors_first_save(start_cluster, start_process):
+    cluster = start_cluster(host_count=1)
+    outdated_job = start_process(sys.executable, "-c", PAUSED_JOB, cluster.client_config)
+    assert outdated_job.stdout.readline() == "saved\n"
+
+    class ResumingPlanner(dcp.DefaultSavePlanner):
+        def finish_plan(self, new_plan):
+            print(file=outdated_job.stdin, flush=True)
+            assert outdated_job.stdout.readline() == "has draft\n"
+            return super().finish_plan(new_plan)
+
+    CheckpointReader("model", config=cluster.client_config).read_metadata()
+    start_save(cluster, 100, is_named=False, planner=ResumingPlanner()).result()
+    assert outdated_job.communicate("\n")[0] == "ConflictError\n"
+    start_save(cluster, 200).result()
+    assert cluster.list_versions("model") == [1, 2, 3]
 
 
 def test_outdated_job_does_not_abort_its_successors_draft(start_cluster):

@@ -1,4 +1,5 @@
 import dataclasses
+import multiprocessing
 import os
 import signal
 import subprocess
@@ -160,6 +161,12 @@ def test_staging_copies_only_the_elements_of_a_view(dataset, create_view, elemen
     assert staged.untyped_storage().nbytes() == element_count * matrix.itemsize
 
 
+def test_staging_copies_a_column_of_a_dtype_without_a_copy_kernel(dataset):
+    matrix = torch.arange(16, dtype=torch.uint8).view(4, 4)
+    staged = CheckpointWriter(dataset).stage({"column": matrix.view(torch.uint4)[:, 1]})["column"]
+    assert (staged.dtype, staged.view(torch.uint8).tolist()) == (torch.uint4, [1, 5, 9, 13])
+
+
 def test_staging_copies_tied_weights_once(dataset):
     weight = torch.ones(10, 10)
     staged = CheckpointWriter(dataset).stage({"input": weight, "output": weight.detach().T})
@@ -279,15 +286,18 @@ def test_save_whose_first_request_is_delayed_conflicts(start_cluster, is_async):
 
 
 @pytest.mark.usefixtures("long_listing_timeout")
-@pytest.mark.parametrize("remedy", ["repeat", "read_metadata"])
+@pytest.mark.parametrize("remedy", ["repeat", "read_metadata", "allow_replacement"])
 def test_first_save_with_a_late_listing_has_a_remedy(
     client, dataset, tmp_path, monkeypatch, remedy
 ):
     delay_first_listing(monkeypatch, lambda: save_as_another_job(client, dataset, tmp_path, 100))
-    with pytest.raises(dcp.CheckpointException, match=r"read_metadata.*repeat the save"):
+    with pytest.raises(dcp.CheckpointException, match=r"allow_replacement.*repeat the save"):
         save_step(dataset, 1)
     if remedy == "read_metadata":
         CheckpointReader(dataset).read_metadata()
+    elif remedy == "allow_replacement":
+        CheckpointWriter(dataset).allow_replacement()
+    if remedy != "repeat":
         delay_first_listing(monkeypatch)
     save_step(dataset, 2)
     assert load_steps(client, dataset) == [100, 2]
@@ -339,6 +349,77 @@ def test_outdated_job_does_not_replace_its_successors_checkpoint(client, dataset
     CheckpointReader(dataset).read_metadata()
     save_step(dataset, 5)
     assert load_steps(client, dataset)[-2:] == [100, 5]
+
+
+@pytest.mark.parametrize("is_checkpoint", [False, True])
+def test_refused_save_has_a_remedy_if_latest_has_no_metadata(
+    client, dataset, tmp_path, is_checkpoint
+):
+    save_step(dataset, 1)
+    if not is_checkpoint:
+        save_as_another_job(client, dataset, tmp_path, 100)
+    with client.publish(dataset, is_checkpoint=is_checkpoint) as draft:
+        draft.write("model.safetensors", b"weights")
+    with pytest.raises(dcp.CheckpointException, match=r"neither saved.*allow_replacement"):
+        save_step(dataset, 2)
+    CheckpointWriter(dataset).allow_replacement()
+    save_step(dataset, 2)
+    assert client.list_versions(dataset)[-1].number == draft.published.number + 1
+
+
+def test_save_without_a_baseline_does_not_replace_any_version(client, dataset, monkeypatch):
+    """Retention may have deleted a successor's checkpoint in favor of that version."""
+    with client.publish(dataset) as draft:
+        draft.write("model.safetensors", b"weights")
+    delay_first_listing(monkeypatch)
+    with pytest.raises(dcp.CheckpointException, match="took over"):
+        save_step(dataset, 1)
+
+
+def test_outdated_job_does_not_replace_an_uploaded_checkpoint(
+    client, file_system, dataset, tmp_path
+):
+    save_step(dataset, 1)
+    file_system.pipe(f"{dataset}/log.txt", b"step 1")
+    save_step(dataset, 2)
+    dcp.save({"step": 100}, checkpoint_id=tmp_path)
+    file_system.put(f"{tmp_path}/", f"{dataset}/", recursive=True)
+    assert client.list_versions(dataset)[-1].is_partial
+    with pytest.raises(dcp.CheckpointException, match="neither saved nor loaded"):
+        save_step(dataset, 3)
+
+
+def test_forked_child_does_not_replace_the_successors_checkpoint(client, dataset, tmp_path):
+    def save_in_child():
+        with pytest.raises(dcp.CheckpointException, match="neither saved nor loaded"):
+            save_step(dataset, 2)
+        CheckpointWriter(dataset).allow_replacement()
+        save_step(dataset, 3)
+
+    save_as_another_job(client, dataset, tmp_path / "first", 1)
+    CheckpointReader(dataset).read_metadata()
+    save_as_another_job(client, dataset, tmp_path / "successor", 100)
+    child = multiprocessing.get_context("fork").Process(target=save_in_child)
+    child.start()
+    child.join()
+    assert (child.exitcode, load_steps(client, dataset)) == (0, [1, 100, 3])
+
+
+@pytest.mark.parametrize("node_index", [0, 1])
+def test_first_save_after_allow_replacement_survives_a_paused_metadata_node(
+    start_cluster, tmp_path, node_index
+):
+    cluster = start_cluster(host_count=1)
+    save_as_another_job(tidepool.connect(cluster.client_config), "model", tmp_path, 1)
+    node = cluster.get_processes("meta")[node_index]
+    node.pause()
+    try:
+        writer = CheckpointWriter("model", config=cluster.client_config)
+        writer.allow_replacement()
+        dcp.save({"step": 2}, storage_writer=writer)
+    finally:
+        node.resume()
+    assert writer.published.number == 2
 
 
 @pytest.mark.usefixtures("long_listing_timeout")

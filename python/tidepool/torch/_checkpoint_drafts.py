@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import re
+import uuid
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -9,7 +11,8 @@ from tidepool.client import Client
 from tidepool.draft import Draft
 from tidepool.errors import RetryableError, TidepoolError
 from tidepool.records import VersionInfo
-from tidepool.torch._checkpoint_conflicts import ConflictCheck
+
+_GENERATED_NAME_PATTERN = re.compile(r"save-[0-9a-f]{32}")
 
 # By configuration and dataset, the draft and writers of a commit whose outcome is unknown.
 _unconfirmed_commits: dict[tuple[Path, str], tuple[Draft, list[str]]] = {}
@@ -26,26 +29,29 @@ def abort_on_failure(draft: Draft) -> Iterator[Draft]:
         raise
 
 
-def abort_earlier_drafts(client: Client, dataset: str, conflict_check: ConflictCheck) -> None:
-    """Abort the dataset's open checkpoint drafts, such as those of killed ranks.
-
-    Of two overlapping saves only one could commit anyway.
-    """
-    drafts = [
-        item for item in client.list_drafts(dataset) if item.is_checkpoint and not item.has_base
-    ]
-    if drafts:
-        conflict_check.require_known_checkpoint()  # An outdated job must not abort its successor's.
-    for draft in drafts:
-        with contextlib.suppress(TidepoolError):  # It is committed, or has another owner.
-            client.abort_draft(draft.handle)
+def generate_draft_name() -> str:
+    """Return a name by which other processes recognize the draft of a save."""
+    return f"save-{uuid.uuid4().hex}"
 
 
 def commit_draft(client: Client, draft: Draft, writers: list[str]) -> VersionInfo:
+    """Commit `draft`, and then abort the other saves' drafts, such as those of killed ranks.
+
+    They can no longer commit: each began before this commit, and expects the metadata that it has
+    replaced. Any other draft may have a running writer that can commit.
+    """
+    superseded_handles = [
+        item.handle
+        for item in client.list_drafts(draft.dataset)
+        if item.handle != draft.handle and _GENERATED_NAME_PATTERN.fullmatch(item.name)
+    ]
     key = client.config_path, draft.dataset
     _unconfirmed_commits[key] = draft, writers
     published = draft.commit(writers)
     _unconfirmed_commits.pop(key, None)
+    for handle in superseded_handles:
+        with contextlib.suppress(TidepoolError):  # It has another owner, or has ended.
+            client.abort_draft(handle)
     return published
 
 

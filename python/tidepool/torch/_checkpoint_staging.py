@@ -22,6 +22,11 @@ from tidepool.errors import InvalidArgumentError
 
 _MIN_BLOCK_SIZE = 64 << 20
 _STORAGE_ALIGNMENT = 64
+# By item size. Some dtypes, such as uint4, have no kernel for a strided copy.
+_COPY_DTYPES = {
+    dtype.itemsize: dtype
+    for dtype in (torch.uint8, torch.int16, torch.int32, torch.int64, torch.complex128)
+}
 _RELEASE_SIZE = 4 << 20
 _LIBC = ctypes.CDLL(None)
 
@@ -91,9 +96,12 @@ class _MappedMemoryStager(StateDictStager):
         elif element_count >= span:
             start, end, offset = offset * item_size, (offset + span) * item_size, 0
         else:  # The span has gaps, as that of a column does.
-            source = torch.empty(0, dtype=tensor.dtype, device=storage.device)
+            copy_dtype = _COPY_DTYPES[item_size]
+            source = torch.empty(0, dtype=copy_dtype, device=storage.device)
             source.set_(storage, offset, shape, strides)
-            return staged.set_(self._allocate_storage(source.nbytes)).view(shape).copy_(source)
+            staged = staged.set_(self._allocate_storage(source.nbytes)).view(shape)
+            staged.view(copy_dtype).copy_(source)
+            return staged
         key = id(storage), start, end
         if key not in memo:
             memo[key] = self._stage_untyped_storage(storage[start:end])

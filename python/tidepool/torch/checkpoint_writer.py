@@ -35,11 +35,11 @@ from tidepool.torch._checkpoint_calls import (
     take_current_call,
     wait_for_earlier_threads,
 )
-from tidepool.torch._checkpoint_conflicts import METADATA_KEY, ConflictCheck
+from tidepool.torch._checkpoint_conflicts import METADATA_KEY, ConflictCheck, record_latest_version
 from tidepool.torch._checkpoint_drafts import (
-    abort_earlier_drafts,
     abort_on_failure,
     commit_draft,
+    generate_draft_name,
     resolve_unconfirmed_commit,
 )
 from tidepool.torch._checkpoint_format import ArrayLayout, create_item_range
@@ -158,6 +158,13 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
     def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
         return str(checkpoint_id).startswith("tidepool://")
 
+    def allow_replacement(self) -> None:
+        """Let this process's later saves replace every version that the dataset has now.
+
+        Only the coordinator's call has an effect.
+        """
+        record_latest_version(self._client, self._dataset)
+
     def create_call(self, checkpoint_id: Any, call_number: int, is_coordinator: bool) -> SaveCall:
         dataset = self._dataset
         if checkpoint_id:
@@ -204,7 +211,8 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
         call = self._calls[threading.get_ident()]
         dataset, draft_name, _ = call.identity
         resolve_unconfirmed_commit(self._client, dataset)
-        abort_earlier_drafts(self._client, dataset, call.conflict_check)
+        if draft_name is None:
+            draft_name = generate_draft_name()
         draft = self._client.publish(dataset, draft=draft_name, is_checkpoint=True)
         with abort_on_failure(draft):
             call.conflict_check.require_known_checkpoint()
