@@ -36,7 +36,8 @@ Amazon's: the first range has no condition, and got 412 on every dataset with a 
 |---|---|
 | Serve every range that starts at byte 0 | pyarrow reads a footer first, and rclone's ranges run in any order, so both could mix |
 | Answer such a range with the whole object | A shorter new object still fits pyarrow's buffer |
-| Serve it if `User-Agent` has the transfer manager's feature id (chosen) | It trusts a header. An explicit `S3Transfer` omits the id, and still gets 412 |
+| Serve it if `User-Agent` has the transfer manager's feature id | Built (5662f47) and removed. A retry of the first range has that id too: a model-run tester got 786,432 old and 20,185,088 new bytes of a 20 MiB object |
+| Refuse it, and name the default setting and the version number (chosen) | That setting cannot download a changed object through `latest` |
 
 ## `aws s3 sync`: refused
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <format>
+#include <ranges>
 #include <utility>
 
 #include "gateway/manifest_wait.h"
@@ -121,6 +122,12 @@ S3Status RejectListingOfLatest(const BucketView& bucket, std::string_view prefix
 S3Result<S3ListPage> ListBucket(const BucketView& bucket, S3ListQuery query) {
   return RejectListingOfLatest(bucket, query.prefix).and_then([&] {
     return PageBuilder(bucket, std::move(query)).BuildPage();
+  });
+}
+
+bool IsFromAwsSync(const HttpHeaders& headers) {
+  return std::ranges::any_of(headers.Get("user-agent") | std::views::split(' '), [](auto field) {
+    return std::string_view(field) == "md/command#s3.sync";
   });
 }
 

@@ -16,4 +16,7 @@ S3Result<S3ListPage> ListBucket(const BucketView& bucket, S3ListQuery query);
 S3Status CheckSyncIsExact(const BucketView& bucket, std::string_view prefix,
                           std::vector<S3ObjectInfo> objects);
 
+// Only the User-Agent header distinguishes a listing of `aws s3 sync`.
+bool IsFromAwsSync(const HttpHeaders& headers);
+
 }  // namespace tidepool

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "gateway/manifest_wait.h"
-#include "gateway/user_agent.h"
 #include "s3/s3_server.h"
 #include "tidepool/dataset_path.h"
 
@@ -98,7 +97,7 @@ S3Result<ResolvedObject> BucketView::ResolveObject(std::string_view versioned_ke
   const std::string_view etag_condition =
       headers.Find("if-match").value_or(headers.Find("if-range").value_or("*"));
   if (!etag_condition.contains('*')) return ResolveConditionalRange(key, etag_condition);
-  return IsFirstRangeOfTransfer(headers) ? StatNewestObject(key) : ResolveUnconditionalRange(key);
+  return ResolveUnconditionalRange(key);
 }
 
 std::optional<ResolvedObject> BucketView::TryResolveObject(std::string_view versioned_key) const {
@@ -164,7 +163,8 @@ S3Result<ResolvedObject> BucketView::ResolveUnconditionalRange(const std::string
   if (*is_unique) return object;
   return MakeS3Error(412, "PreconditionFailed",
                      "this range of \"latest/{1}\" may continue a download of another version: "
-                     "read \"{0}/{1}\" or send If-Match",
+                     "read \"{0}/{1}\" or send If-Match, as boto3 and the AWS CLI do with "
+                     "response_checksum_validation=when_supported",
                      newest->version.GetInfo().number, key);
 }
 

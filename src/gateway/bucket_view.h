@@ -38,8 +38,7 @@ class BucketView {
   [[nodiscard]] bool IsInOpenVersion(std::string_view versioned_key) const;
 
   // A request with a Range header may continue a download. Through "latest", it is therefore served
-  // only if it names its content by an entity tag, if it is known to start a download, or if the
-  // object is equal in all versions.
+  // only if it names its content by an entity tag, or if the object is equal in all versions.
   [[nodiscard]] S3Result<ResolvedObject> ResolveObject(std::string_view versioned_key,
                                                        const HttpHeaders& headers) const;
 

@@ -9,7 +9,6 @@
 #include "gateway/bucket_listing.h"
 #include "gateway/manifest_wait.h"
 #include "gateway/object_sender.h"
-#include "gateway/user_agent.h"
 #include "s3/list_buckets.h"
 #include "s3/s3_server.h"
 #include "s3/xml.h"
