@@ -234,10 +234,14 @@ Task<> ClientCore::FollowSourceMoves(std::string cluster_id) {
   MetaChannel service(runtime_, rpc_, config_.metadata, kLocationRefreshInterval);
   service.set_cluster_id(std::move(cluster_id));
   const SourceStatistics& statistics = source_->statistics();
+  // An endpoint that refuses requests has not moved.
+  const auto count_failures = [&] {
+    return statistics.retry_count.value() - statistics.refusal_retry_count.value();
+  };
   while (true) {
-    const uint64_t retry_count = statistics.retry_count.value();
+    const uint64_t failure_count = count_failures();
     co_await clock().Sleep(kLocationRefreshInterval);
-    if (statistics.retry_count.value() == retry_count) continue;
+    if (count_failures() == failure_count) continue;
     const Result<SourceConfig> source_config =
         (co_await service.Call(kDescribeCluster, {})).and_then([&](const auto& cluster) {
           return ApplySourceLocation(config_.source, cluster.source);

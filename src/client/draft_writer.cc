@@ -28,6 +28,7 @@ DraftWriter::DraftWriter(const ClientContext& context, DraftInfo info, std::stri
       info_(std::move(info)),
       writer_(std::move(writer)),
       job_id_(ComputeHash64(AsBytes(info_.attempt))),
+      progress_(context.runtime, context.meta, info_.attempt, context.config.source.retry_timeout),
       uploader_(std::bind_front(&DraftWriter::StoreBlob, this),
                 GenerateBlobPrefix(info_.dataset, info_.attempt, context.runtime.random(),
                                    info_.blob_owner_id),
@@ -186,9 +187,10 @@ Task<Status> DraftWriter::Finish() {
     if (!fragment) co_return std::unexpected(fragment.error());
     finished_fragment_ = *std::move(fragment);
   }
-  Status status = co_await context_.meta.FinishWriter(
-      info_.dataset, info_.attempt, writer_, *finished_fragment_,
-      {std::from_range, unchanged_patterns_}, summary_);
+  Status status = co_await progress_.RepeatWhileProgressing([this] {
+    return context_.meta.FinishWriter(info_.dataset, info_.attempt, writer_, *finished_fragment_,
+                                      {std::from_range, unchanged_patterns_}, summary_);
+  });
   is_finish_recorded_ = status.has_value();
   co_return status;
 }
@@ -237,8 +239,8 @@ Task<Status> DraftWriter::CheckEndpointOnce(const std::string& blob_name) {
   if (!config) co_return std::unexpected(config.error());
   const size_t index = GetEndpointIndex(blob_name, config->CountEndpoints());
   if (checked_endpoints_.contains(index)) co_return {};
-  const Status status =
-      co_await CheckEndpointIdentity(context_.source, *config, config->identity, index);
+  const Status status = co_await progress_.RepeatWhileProgressing(
+      [&] { return CheckEndpointIdentity(context_.source, *config, config->identity, index); });
   if (status) checked_endpoints_.insert(index);
   // The draft stays usable once the right disk is attached.
   co_return MakeMismatchRetryable(status);
@@ -246,7 +248,8 @@ Task<Status> DraftWriter::CheckEndpointOnce(const std::string& blob_name) {
 
 Task<Status> DraftWriter::StoreBlob(std::string name, Buffer bytes, ChunkKind kind) {
   if (Status status = co_await CheckEndpointOnce(name); !status) co_return status;
-  const SourcePutOptions options{.urgency = {.priority = Priority::kPublish, .job_id = job_id_}};
+  const SourcePutOptions options{.urgency = {.priority = Priority::kPublish, .job_id = job_id_},
+                                 .progress = &progress_};
   Status status = co_await context_.source.Put(name, std::vector(1, bytes), options);
   if (!status) status.error() = co_await ExplainError(status.error());
   if (status) ++summary_.blob_count;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/client_context.h"
+#include "client/draft_progress.h"
 #include "format/fragment_writer.h"
 #include "tidepool/draft.h"
 
@@ -110,6 +111,7 @@ class DraftWriter {
   Semaphore finish_mutex_{1};
   std::unordered_map<ChunkKey, Status> verified_chunks_;
   std::set<size_t> checked_endpoints_;
+  DraftProgress progress_;
   BlobUploader uploader_;
   FragmentWriter fragment_;
 };

@@ -572,6 +572,36 @@ Task<Result<VersionInfo>> MetaClient::Commit(std::string dataset, std::string at
   co_return (co_await service_->Call(kCommitDraft, std::move(request))).transform(DecodeVersion);
 }
 
+Task<Result<wire::DraftProgressT>> MetaClient::ExchangeDraftProgress(size_t server_index,
+                                                                     wire::DraftProgressT request) {
+  MetaChannel channel =
+      MakeServerChannel(options_.metadata[server_index % options_.metadata.size()]);
+  co_return co_await channel.Call(kExchangeDraftProgress, std::move(request));
+}
+
+Task<Status> MetaClient::ReportDraftProgress(std::string attempt, TimePoint time) {
+  const size_t first_index = runtime_.random()() / 2;
+  for (size_t offset = 0;; ++offset) {
+    const Status status = DiscardValue(co_await ExchangeDraftProgress(
+        first_index + offset,
+        {.attempt = attempt, .age_us = (runtime_.clock().Now() - time) / 1us}));
+    if (status || offset + 1 == options_.metadata.size()) co_return status;
+  }
+}
+
+Task<TimePoint> MetaClient::FindDraftProgressAfter(std::string attempt, TimePoint time) {
+  const size_t first_index = runtime_.random()() / 2;
+  TimePoint latest_time = TimePoint::min();
+  for (size_t offset = 0; offset < options_.metadata.size() && latest_time <= time; ++offset) {
+    // The age counts from the request, so that the delay of a reply never appears as progress.
+    const TimePoint request_time = runtime_.clock().Now();
+    const auto reply = co_await ExchangeDraftProgress(first_index + offset, {.attempt = attempt});
+    if (reply && reply->age_us)
+      latest_time = std::max(latest_time, request_time - DecodeProgressAge(*reply->age_us));
+  }
+  co_return latest_time;
+}
+
 Task<Status> MetaClient::AbortDraft(std::string dataset, std::string attempt) {
   co_return DiscardValue(co_await service_->Call(
       kAbortDraft, {.dataset = std::move(dataset), .attempt = std::move(attempt)}));

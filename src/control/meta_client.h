@@ -111,6 +111,11 @@ class MetaClient {
   Task<Status> FinishWriter(std::string dataset, std::string attempt, std::string writer,
                             std::string fragment, std::vector<std::string> unchanged_patterns = {},
                             WriterSummary summary = {});
+  // Tells one metadata node that a writer of `attempt` has made progress at `time`.
+  Task<Status> ReportDraftProgress(std::string attempt, TimePoint time);
+  // Asks the metadata nodes in turn until one knows of progress of `attempt` after `time`. Returns
+  // the latest time in their replies, or TimePoint::min().
+  Task<TimePoint> FindDraftProgressAfter(std::string attempt, TimePoint time);
   // See Draft::Commit. Unless `writers` are the finished writers, it fails with kConflict and the
   // draft stays open.
   Task<Result<VersionInfo>> Commit(std::string dataset, std::string attempt,
@@ -167,6 +172,9 @@ class MetaClient {
   Task<> SynchronizeDirectPins();
   // Returns a channel that makes one attempt of each call, at the metadata node `address`.
   MetaChannel MakeServerChannel(const Address& address);
+  // Makes one attempt at the metadata node with `server_index` modulo their count.
+  Task<Result<wire::DraftProgressT>> ExchangeDraftProgress(size_t server_index,
+                                                           wire::DraftProgressT request);
   // Removes the groups from `request` that any metadata node does not find stale. All must answer.
   Task<Status> ConfirmStaleGroups(wire::HostRequestT& request);
   // Removes the direct groups from `request` unless this machine proves that their holders have

@@ -1,6 +1,7 @@
 // The methods of the metadata service and the host agent. Every method is idempotent.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -86,6 +87,9 @@ inline constexpr ControlMethod<wire::DraftRequestT, wire::DraftT> kBeginDraft{13
 inline constexpr ControlMethod<wire::AttemptRequestT, wire::DraftT> kJoinDraft{14, kPublisherRoles};
 inline constexpr ControlMethod<wire::WriterRequestT, wire::EmptyT> kFinishWriter{15,
                                                                                  kPublisherRoles};
+// Uses neither the catalog nor the source. kFinishWriter also counts as progress.
+inline constexpr ControlMethod<wire::DraftProgressT, wire::DraftProgressT> kExchangeDraftProgress{
+    70, kPublisherRoles};
 inline constexpr ControlMethod<wire::CommitRequestT, wire::VersionT> kCommitDraft{
     16, kPublisherRoles, CallDuration::kUnbounded};
 // How a client of 3cccc37 commits with options. It omits `is_partial` if that is false.
@@ -159,6 +163,11 @@ Result<Reply> DecodeReply(const Result<Message>& reply) {
 template <typename Object>
 std::string SerializeToString(const Object& object) {
   return std::string(AsString(Serialize(object).span()));
+}
+
+// Converts DraftProgress::age_us, and bounds the arithmetic on it.
+inline Duration DecodeProgressAge(uint64_t age_us) {
+  return 1us * static_cast<int64_t>(std::min<uint64_t>(age_us, 24h * 365 / 1us));
 }
 
 struct ProcessPinName {

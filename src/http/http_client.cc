@@ -6,15 +6,18 @@
 namespace tidepool {
 namespace {
 
-std::vector<Buffer> SerializeRequest(const HttpRequest& request, std::string_view host) {
+// An HTTP/1.0 proxy forwards no "100 Continue", so the body is sent after this time in any case.
+constexpr Duration kContinueTimeout = 3s;
+
+Buffer SerializeRequestHead(const HttpRequest& request, std::string_view host,
+                            bool expects_continue) {
   std::string head = std::format("{} {} HTTP/1.1\r\nhost: {}\r\n{}", request.method, request.target,
                                  host, request.headers.Serialize());
   if (!request.body.empty() || request.method == "PUT" || request.method == "POST") {
     head += std::format("content-length: {}\r\n", GetTotalSize(request.body));
   }
-  std::vector<Buffer> parts = {Buffer::FromString(head + "\r\n")};
-  parts.append_range(request.body);
-  return parts;
+  if (expects_continue) head += "expect: 100-continue\r\n";
+  return Buffer::FromString(head + "\r\n");
 }
 
 }  // namespace
@@ -118,13 +121,17 @@ Task<Result<HttpResponseStream>> HttpClient::SendOnConnection(
   connection->set_min_idle_timeout(options.min_idle_timeout);
   HttpResponseStream response(*this, std::move(connection), options);
   // A server may send a refusal before it reads the body.
-  response.connection_->StartWrite(SerializeRequest(request, options_.host));
+  response.connection_->StartWrite(
+      SerializeRequestHead(request, options_.host, options.expects_continue), request.body,
+      options.expects_continue ? kContinueTimeout : 0s, options.on_body_sent);
   const auto kind =
       request.method == "HEAD" ? HttpMessageKind::kResponseToHead : HttpMessageKind::kResponse;
   do {
     const Status status = co_await response.connection_->ReadHead(kind);
     if (!status) co_return std::unexpected(status.error());
+    if (response.status() == 100) response.connection_->ContinueWrite();
   } while (response.status() < 200);
+  if (response.status() >= 300 && options.expects_continue) response.connection_->CancelWrite();
   if (options.expected_body_size) response.pool_.RecordLatency(runtime_.clock().Now() - send_time);
   co_return response;
 }

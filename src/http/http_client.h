@@ -42,6 +42,9 @@ struct HttpSendOptions {
   // See ConnectOptions. It has no effect through a proxy.
   int receive_window = 0;
   Duration min_idle_timeout{};  // Raises the client's `idle_timeout` for this request.
+  // Sends `Expect: 100-continue`, so that a server can refuse the request before its body is sent.
+  bool expects_continue = false;
+  std::function<void(uint64_t)> on_body_sent;  // Optional. Receives the count of bytes so far.
 };
 
 // A response whose body has not been read. Destroying it returns the connection to the pool, or

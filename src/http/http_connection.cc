@@ -74,12 +74,23 @@ Task<Status> HttpConnection::Write(std::vector<ByteView> parts) {
   return WithIdleTimeout(WriteInBatches(std::move(parts)));
 }
 
-void HttpConnection::StartWrite(std::vector<Buffer> parts) {
+void HttpConnection::StartWrite(Buffer head, std::vector<Buffer> body, Duration continue_timeout,
+                                std::function<void(uint64_t)> on_body_sent) {
   has_unfinished_write_ = true;
-  write_task_.Spawn([this, parts = std::move(parts)]() -> Task<> {
-    std::vector<ByteView> views(parts.size());
-    std::ranges::transform(parts, views.begin(), &Buffer::span);
-    std::ignore = co_await WriteInBatches(std::move(views));
+  write_continued_.emplace();
+  write_task_.Spawn([this, head = std::move(head), body = std::move(body), continue_timeout,
+                     on_body_sent = std::move(on_body_sent)]() -> Task<> {
+    std::vector<ByteView> views = {head.span()};
+    if (continue_timeout > 0s) {
+      if (!co_await stream_.WriteParts(views)) co_return;
+      views.clear();
+      co_await WaitUntil(clock_, clock_.Now() + continue_timeout, *write_continued_);
+    }
+    const uint64_t head_size = views.empty() ? 0 : head.size();
+    std::ranges::transform(body, std::back_inserter(views), &Buffer::span);
+    std::ignore = co_await WriteInBatches(std::move(views), [&](uint64_t size) {
+      if (on_body_sent) on_body_sent(size - std::min(size, head_size));
+    });
   });
 }
 
@@ -165,19 +176,23 @@ Task<Result<size_t>> HttpConnection::Receive(MutableByteView destination) {
   co_return count;
 }
 
-Task<Status> HttpConnection::WriteInBatches(std::vector<ByteView> parts) {
+Task<Status> HttpConnection::WriteInBatches(std::vector<ByteView> parts,
+                                            std::function<void(uint64_t)> on_batch) {
   std::vector<ByteView> batch;
+  uint64_t written_size = 0;
   for (auto part = parts.begin(); part != parts.end();) {
     batch.clear();
     for (size_t free_size = kWriteBatchSize; free_size > 0 && part != parts.end();) {
       const size_t size = std::min(free_size, part->size());
       if (size > 0) batch.push_back(part->first(size));
       free_size -= size;
+      written_size += size;
       *part = part->subspan(size);
       if (part->empty()) ++part;
     }
     if (Status status = co_await stream_.WriteParts(batch); !status) co_return status;
     last_activity_time_ = clock_.Now();
+    if (on_batch) on_batch(written_size);
   }
   has_unfinished_write_ = false;
   co_return {};

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/sync.h"
 #include "http/http_parser.h"
 #include "io/clock.h"
 #include "io/network.h"
@@ -37,7 +38,13 @@ class HttpConnection {
 
   Task<Status> Write(std::vector<ByteView> parts);
   // Writes concurrently with reading. A failure appears as a failure of the next read.
-  void StartWrite(std::vector<Buffer> parts);
+  // With `continue_timeout`, `body` waits for ContinueWrite() for up to that long. The optional
+  // `on_body_sent` receives the count of its bytes that the stream has accepted.
+  void StartWrite(Buffer head, std::vector<Buffer> body, Duration continue_timeout,
+                  std::function<void(uint64_t)> on_body_sent);
+  void ContinueWrite() { write_continued_->Set(); }
+  // Cancels the rest of StartWrite(). Unless it was complete, the connection is not reusable.
+  void CancelWrite() { write_task_.CancelAll(); }
 
   [[nodiscard]] bool IsHeadComplete() const { return parser_->IsHeadComplete(); }
   // Returns nullopt before the end of the head, and for a body without Content-Length.
@@ -64,7 +71,9 @@ class HttpConnection {
   Task<Status> ParseBuffered(MutableByteView& body);
   Task<Status> ParseInPlace(MutableByteView& body, uint64_t max_size);
   Task<Result<size_t>> Receive(MutableByteView destination);
-  Task<Status> WriteInBatches(std::vector<ByteView> parts);
+  // The optional `on_batch` receives the count of bytes that are written so far.
+  Task<Status> WriteInBatches(std::vector<ByteView> parts,
+                              std::function<void(uint64_t)> on_batch = {});
 
   Clock& clock_;
   std::unique_ptr<Stream> owned_stream_;
@@ -79,6 +88,7 @@ class HttpConnection {
   ByteView unparsed_;  // A part of `input_`.
   bool has_unfinished_write_ = false;
   bool has_failed_ = false;
+  std::optional<Event> write_continued_;
   TaskGroup write_task_;
 };
 

@@ -7,6 +7,7 @@
 #include "base/base64.h"
 #include "base/checksum.h"
 #include "base/serialization.h"
+#include "control/protocol.h"
 #include "format/blob_name.h"
 #include "format/label.h"
 #include "format/manifest_walk.h"
@@ -382,6 +383,17 @@ Task<Result<wire::DraftT>> DraftService::JoinDraft(wire::AttemptRequestT request
                                     peer);
 }
 
+Task<Result<wire::DraftProgressT>> DraftService::ExchangeProgress(wire::DraftProgressT request) {
+  if (const Status valid = ValidateId("attempt", request.attempt); !valid)
+    co_return std::unexpected(valid.error());
+  const TimePoint now = context_.runtime.clock().Now();
+  if (request.age_us)
+    progress_.RecordProgress(request.attempt, now - DecodeProgressAge(*request.age_us));
+  wire::DraftProgressT reply;
+  if (const auto time = progress_.FindProgress(request.attempt)) reply.age_us = (now - *time) / 1us;
+  co_return reply;
+}
+
 Task<Status> DraftService::FinishWriter(wire::WriterRequestT request) {
   if (Status valid = ValidateId("attempt", request.attempt); !valid) co_return valid;
   if (Status valid = ValidateLabel("writer name", request.writer); !valid) co_return valid;
@@ -414,6 +426,8 @@ Task<Status> DraftService::FinishWriter(wire::WriterRequestT request) {
     if (const Result<bool> is_repeated = co_await IsErasedFinish(request); is_repeated != false)
       co_return DiscardValue(is_repeated);
   }
+  // The writer may exit before it has reported its last upload.
+  if (value == "") progress_.RecordProgress(request.attempt, context_.runtime.clock().Now());
   if (!value || value->empty()) co_return DiscardValue(value);
   const wire::WriterRequestT recorded = DecodeWriter(request.attempt, *value);
   if (IsRepeatedFinish(recorded, request)) {

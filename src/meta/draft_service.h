@@ -8,6 +8,7 @@
 
 #include "control/control_generated.h"
 #include "format/commit_validation.h"
+#include "meta/draft_progress_table.h"
 #include "meta/service_context.h"
 #include "meta/unknown_tokens.h"
 
@@ -44,6 +45,7 @@ class DraftService {
 
   Task<Result<wire::DraftT>> BeginDraft(wire::DraftRequestT request, const PeerIdentity& peer);
   Task<Result<wire::DraftT>> JoinDraft(wire::AttemptRequestT request, const PeerIdentity& peer);
+  Task<Result<wire::DraftProgressT>> ExchangeProgress(wire::DraftProgressT request);
   Task<Status> FinishWriter(wire::WriterRequestT request);
   Task<Result<wire::VersionT>> CommitDraft(wire::CommitRequestT request, const PeerIdentity& peer);
   Task<Status> AbortDraft(wire::AttemptRequestT request);
@@ -90,6 +92,7 @@ class DraftService {
                                       const Permissions& permissions);
 
   ServiceContext& context_;
+  DraftProgressTable progress_;
   UnknownTokenIndex unknown_tokens_{context_};
   std::map<std::string, std::weak_ptr<CommitQueue>> commit_queues_;  // By dataset.
 };

@@ -19,6 +19,9 @@
 namespace tidepool {
 namespace {
 
+// Every writer process of a save connects to every metadata node.
+constexpr size_t kMaxConnectionCount = 524288;
+
 constexpr Duration kEpochRetryDelay = 200ms;
 constexpr Duration kCatalogSilenceTimeout = 3s;
 constexpr Duration kOptionalStepTimeout = 2s;
@@ -62,7 +65,8 @@ MetaService::MetaService(Runtime& runtime, MetaConfig config, MetaDependencies d
       catalog_(std::move(dependencies.catalog)),
       source_(std::move(dependencies.source)),
       boot_clock_(std::move(dependencies.boot_clock)),
-      server_(runtime, {.on_refusal = LogRoleRefusal}) {}
+      server_(runtime,
+              {.max_connection_count = kMaxConnectionCount, .on_refusal = LogRoleRefusal}) {}
 
 MetaService::~MetaService() = default;
 
@@ -186,6 +190,7 @@ void MetaService::RegisterMethods() {
   RegisterEpochMethod(kBeginDraft, &Services::drafts, &DraftService::BeginDraft,
                       Durability::kSource);
   RegisterEpochMethod(kJoinDraft, &Services::drafts, &DraftService::JoinDraft);
+  RegisterEpochMethod(kExchangeDraftProgress, &Services::drafts, &DraftService::ExchangeProgress);
   RegisterEpochMethod(kFinishWriter, &Services::drafts, &DraftService::FinishWriter);
   RegisterEpochMethod(kCommitDraft, &Services::drafts, &DraftService::CommitDraft,
                       Durability::kSource);

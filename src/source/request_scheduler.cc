@@ -20,6 +20,56 @@ constexpr Duration kWarningDelay = 3s;
 constexpr double kInitialConcurrency = 16;
 constexpr double kIncreasePerSuccess = 0.5;
 constexpr double kDecreaseFactor = 0.7;
+constexpr Duration kRecentRefusalAge = 1min;
+
+// Decides for how long one request is retried.
+class RetryDeadline {
+ public:
+  RetryDeadline(Runtime& runtime, const RequestPolicy& policy)
+      : runtime_(runtime), timeout_(policy.retry_timeout), progress_(policy.progress) {}
+
+  // Follows each failure. Returns whether the request has timed out.
+  Task<bool> CheckExpiry() {
+    if (!timeout_) co_return false;
+    const TimePoint now = runtime_.clock().Now();
+    if (first_failure_time_ == kNoDeadline) {
+      first_failure_time_ = now;
+      RestartTimeout(now);
+    }
+    if (progress_ != nullptr && now >= query_time_) {
+      const TimePoint min_time = std::max(deadline_, now) - *timeout_;
+      const TimePoint progress_time = co_await progress_->FindProgressAfter(min_time);
+      query_time_ = deadline_;
+      if (progress_time > min_time) RestartTimeout(progress_time);
+    }
+    co_return now >= deadline_;
+  }
+
+  // Returns the least delay before the next attempt, which never passes the deadline.
+  Duration DrawMinDelay() {
+    if (progress_ == nullptr) return 0s;
+    const TimePoint now = runtime_.clock().Now();
+    const Duration max_delay = std::min(now - first_failure_time_, *timeout_ / 4);
+    return std::min(DrawUniformDuration(runtime_.random(), max_delay / 2, max_delay),
+                    deadline_ - now);
+  }
+
+ private:
+  // The writers of a draft fail together, so each asks for progress at a random earlier time.
+  void RestartTimeout(TimePoint start_time) {
+    deadline_ = start_time + *timeout_;
+    if (progress_ == nullptr) return;
+    query_time_ =
+        start_time + DrawUniformDuration(runtime_.random(), *timeout_ / 4, *timeout_ * 3 / 4);
+  }
+
+  Runtime& runtime_;
+  std::optional<Duration> timeout_;
+  SharedProgress* progress_;
+  TimePoint first_failure_time_ = kNoDeadline;
+  TimePoint deadline_ = kNoDeadline;
+  TimePoint query_time_ = kNoDeadline;
+};
 
 }  // namespace
 
@@ -48,7 +98,7 @@ Task<Status> RequestScheduler::RunWithRetries(RequestPolicy policy, Attempt atte
     if (--job.request_count == 0) job_queues_.erase(policy.urgency.job_id);
   });
   const TimePoint warning_time = clock.Now() + kWarningDelay;
-  TimePoint deadline = kNoDeadline;
+  RetryDeadline deadline(runtime_, policy);
   while (true) {
     const auto job_permit = co_await job.queue.Acquire(policy.urgency, 1, policy.demanded);
     while (job.resume_time > clock.Now()) co_await clock.SleepUntil(job.resume_time);
@@ -65,19 +115,28 @@ Task<Status> RequestScheduler::RunWithRetries(RequestPolicy policy, Attempt atte
     }
     DecreaseConcurrency(start_time);
     // After a burst, the limit is then the number of requests that the source has admitted.
-    if (status.error().code == ErrorCode::kOverloaded) RemoveSlot(job);
-    if (policy.retry_timeout) deadline = std::min(deadline, clock.Now() + *policy.retry_timeout);
-    if (clock.Now() >= deadline) co_return status;
+    const bool is_refused = status.error().code == ErrorCode::kOverloaded;
+    if (is_refused) {
+      RemoveSlot(job);
+      last_refusal_time_ = clock.Now();
+    }
+    if (co_await deadline.CheckExpiry()) co_return status;
     if (clock.Now() >= std::max(warning_time, next_warning_time_)) {
       next_warning_time_ = clock.Now() + kWarningInterval;
       LogWarning("retrying source requests",
                  {{"source", name_}, {"error", status.error().message}});
     }
     statistics_.retry_count.Add();
+    if (is_refused) statistics_.refusal_retry_count.Add();
     // A request above the limit waits in the queue instead, so that it blocks no slot.
     if (job.queue.used_cost() > GetSlotCount(job)) continue;
-    co_await clock.Sleep(backoff_.GetNextDelay(runtime_.random()));
+    const Duration delay = backoff_.GetNextDelay(runtime_.random());
+    co_await clock.Sleep(std::max(delay, deadline.DrawMinDelay()));
   }
+}
+
+bool RequestScheduler::WasRefusedRecently() const {
+  return runtime_.clock().Now() < last_refusal_time_ + kRecentRefusalAge;
 }
 
 Task<Status> RequestScheduler::RunAttempt(JobQueue& job, const Attempt& attempt) {

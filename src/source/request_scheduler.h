@@ -12,6 +12,7 @@
 #include "base/random.h"
 #include "io/runtime.h"
 #include "source/fair_queue.h"
+#include "source/shared_progress.h"
 #include "source/source_store.h"
 
 namespace tidepool {
@@ -21,6 +22,9 @@ struct RequestPolicy {
   Demand* demanded = nullptr;  // See FairQueue::Acquire.
   // Counts from the first failure. Without it, a request is retried until it is cancelled.
   std::optional<Duration> retry_timeout;
+  // Optional, and needs `retry_timeout`, which its progress restarts. Any number of processes may
+  // then be retrying, so the backoff grows to a quarter of that timeout.
+  SharedProgress* progress = nullptr;
 };
 
 // Applies backpressure to the requests for one source endpoint. The concurrency limit decreases
@@ -51,6 +55,8 @@ class RequestScheduler {
   [[nodiscard]] const std::string& name() const { return name_; }
   // Returns whether the latest attempt that ended had a retryable error.
   [[nodiscard]] bool is_failing() const { return is_failing_; }
+  // Returns whether an attempt has failed with kOverloaded in the last minute.
+  [[nodiscard]] bool WasRefusedRecently() const;
 
  private:
   struct JobQueue {
@@ -83,6 +89,7 @@ class RequestScheduler {
   SourceStatistics& statistics_;
   Backoff backoff_;  // Shared by all requests, and reset by any success.
 
+  TimePoint last_refusal_time_ = TimePoint::min();
   TimePoint last_decrease_time_ = TimePoint::min();
   TimePoint next_warning_time_ = TimePoint::min();
   FairQueue shared_queue_;

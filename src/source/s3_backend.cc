@@ -37,6 +37,8 @@ constexpr double kMinDemandWindowFactor = 2;
 // On a slow link, a job without a backlog has reads that wait this long for its other reads.
 constexpr Duration kMaxSlowLinkLateness = 15s;
 constexpr size_t kVersionPageSize = 16;
+// A refusal before the body ends the connection, and a new one costs more than such a body.
+constexpr size_t kMaxUnaskedBodySize = 8 * kKiB;
 
 // The state of one read, shared by its original request and a reissued one.
 struct RangeTransfer {
@@ -93,6 +95,11 @@ class S3Backend final : public SourceBackend {
     HttpHeaders headers = co_await MakeChecksumHeaders(parts, options);
     S3Operation operation{"PUT", GetObjectTarget(key), std::move(headers), std::move(parts)};
     if (options.if_absent) operation.headers.Add("if-none-match", "*");
+    operation.send_options = {
+        .min_idle_timeout = options.min_idle_timeout,
+        .expects_continue =
+            options.waits_for_admission && GetTotalSize(operation.body) > kMaxUnaskedBodySize,
+        .on_body_sent = std::move(options.on_sent)};
     Status status = DiscardValue(co_await client_.Send(std::move(operation)));
     // The body was corrupted in transit, so the upload is repeated.
     if (GetErrorCode(status) == ErrorCode::kChecksumMismatch && !options.declares_wrong_checksum) {

@@ -106,7 +106,7 @@ class SourceServerBackend final : public SourceBackend {
     request.if_absent = options.if_absent;
     for (const Buffer& part : parts) {
       request.checksum = ComputeChecksum(part.span(), request.checksum);
-      if (request.size <= kMaxInlineContentSize) {
+      if (request.size <= kMaxInlineContentSize && !options.waits_for_admission) {
         request.inline_content.append_range(AsString(part.span()));
       }
     }
@@ -117,6 +117,7 @@ class SourceServerBackend final : public SourceBackend {
       if (!reply || !*reply) co_return DiscardValue(reply);
       const auto credit = Deserialize<wire::SourcePutCreditT>((*reply)->header.span());
       if (!credit) co_return DiscardValue(credit);
+      if (options.on_sent) options.on_sent(credit->written_size);
       while (sent_size < std::min(credit->end_offset, request.size)) {
         while (part->empty()) ++part;
         const size_t size =

@@ -10,6 +10,7 @@
 #include "source/roster_urgency.h"
 #include "source/source_identity.h"
 #include "source/source_router.h"
+#include "source/upload_attempts.h"
 
 namespace tidepool {
 namespace {
@@ -99,24 +100,30 @@ class RetryingSourceStore final : public SourceStore {
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
     const auto target = FindTarget({.key = key});
     if (!target) co_return std::unexpected(target.error());
+    RequestScheduler& scheduler = target->endpoint->writes;
+    RequestPolicy policy = MakeBoundedPolicy(options.urgency);
+    policy.progress = options.progress;
+    UploadAttempts attempts(clock_, GetTotalSize(parts), router_->config().retry_timeout);
     int attempt_count = 0;
     bool may_have_restarted = false;
     Status refusal;
-    Status status = co_await target->endpoint->writes.RunWithRetries(
-        MakeBoundedPolicy(options.urgency), [&]() -> Task<Status> {
-          ++attempt_count;
-          if (options.needs_identity || (may_have_restarted && !key.starts_with(kControlPrefix))) {
-            const Status checked = MakeMismatchRetryable(co_await CheckDiskOfKey(key));
-            if (!checked && checked.error().IsRetryable()) co_return checked;
-          }
-          const Status written = co_await AttemptPut(*target, key, parts, options);
-          may_have_restarted =
-              GetErrorCode(written) != ErrorCode::kOverloaded && router_->config().url.empty();
-          if (options.waits_for_space || GetErrorCode(written) != ErrorCode::kStorageFull)
-            co_return written;
-          refusal = written;
-          co_return {};
-        });
+    Status status = co_await scheduler.RunWithRetries(policy, [&]() -> Task<Status> {
+      ++attempt_count;
+      if (options.needs_identity || (may_have_restarted && !key.starts_with(kControlPrefix))) {
+        const Status checked = MakeMismatchRetryable(co_await CheckDiskOfKey(key));
+        if (!checked && checked.error().IsRetryable()) co_return checked;
+      }
+      options.waits_for_admission = scheduler.WasRefusedRecently();
+      const Status written =
+          co_await AttemptPut(*target, key, parts, attempts.StartAttempt(options));
+      attempts.FinishAttempt(written);
+      may_have_restarted =
+          GetErrorCode(written) != ErrorCode::kOverloaded && router_->config().url.empty();
+      if (options.waits_for_space || GetErrorCode(written) != ErrorCode::kStorageFull)
+        co_return written;
+      refusal = written;
+      co_return {};
+    });
     if (status) status = refusal;
     // An attempt whose response was lost may have created the object. `tidepool source` also
     // reports an existing object when the caller's role may not overwrite it.
@@ -127,6 +134,7 @@ class RetryingSourceStore final : public SourceStore {
       if (*is_equal) status = {};
     }
     if (status) router_->statistics().written_bytes.Add(GetTotalSize(parts));
+    if (status && options.progress != nullptr) options.progress->RecordProgress();
     co_return target->Annotate(status, "write");
   }
 

@@ -21,6 +21,8 @@
 
 namespace tidepool {
 
+class SharedProgress;
+
 struct SourceObject {
   std::string key;
   uint64_t size = 0;
@@ -65,6 +67,13 @@ struct SourcePutOptions {
   bool needs_identity = false;
   // If false, kStorageFull is returned without a retry.
   bool waits_for_space = true;
+  // Optional. SourceConfig::retry_timeout then counts from its latest progress.
+  SharedProgress* progress = nullptr;
+
+  // The SourceStore sets these for each attempt.
+  std::function<void(uint64_t)> on_sent;  // Optional. Receives the count of bytes that have left.
+  bool waits_for_admission = false;       // No content is sent before the source asks for it.
+  Duration min_idle_timeout{};            // For an S3 store, which sends no heartbeats.
   // Set by AddWriteProbes. A store that rejects a wrong checksum gives kChecksumMismatch.
   UploadChecksum checksum = UploadChecksum::kCrc64;
   bool declares_wrong_checksum = false;
@@ -96,6 +105,7 @@ struct SourceListing {
 struct SourceStatistics {
   Counter request_count;
   Counter retry_count;
+  Counter refusal_retry_count;  // The retries that follow kOverloaded.
   Counter read_bytes;
   Counter written_bytes;
   Gauge pending_count;  // Operations that are queued, in flight or waiting to retry.

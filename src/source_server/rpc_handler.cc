@@ -17,6 +17,8 @@ namespace {
 constexpr size_t kSendWindowSize = 4 * kMaxSourcePayloadSize;
 // How far the credit of an upload runs ahead of the bytes that are written.
 constexpr uint64_t kUploadWindowSize = 8 * kMiB;
+// An upload that needs no more credit still learns of its progress at this interval.
+constexpr Duration kUploadProgressInterval = 1s;
 
 std::string AddBucket(std::string_view key) { return std::format("{}/{}", kSourceBucket, key); }
 
@@ -146,6 +148,12 @@ Task<Status> RpcHandler::ReceiveContent(ServerCall& call, ThrottledRequest& requ
                                         DirectoryStore::Upload& upload, uint64_t& checksum) {
   uint64_t granted_size = 0;
   uint64_t written_size = 0;
+  TimePoint credit_time;
+  const auto send_credit = [&] {
+    credit_time = clock_.Now();
+    call.NotifyStatus(Serialize(
+        wire::SourcePutCreditT{.end_offset = granted_size, .written_size = written_size}));
+  };
   Signal written;
   TaskGroup grants;
   grants.Spawn([&]() -> Task<> {
@@ -154,7 +162,7 @@ Task<Status> RpcHandler::ReceiveContent(ServerCall& call, ThrottledRequest& requ
       const uint64_t grant_size = std::min(kGrantSize, size - granted_size);
       co_await request.WaitForBytes(RateKind::kWrite, grant_size);
       granted_size += grant_size;
-      call.NotifyStatus(Serialize(wire::SourcePutCreditT{.end_offset = granted_size}));
+      send_credit();
     }
   });
   const PeekableStream& stream = *streams_.at(&call.peer());
@@ -176,6 +184,7 @@ Task<Status> RpcHandler::ReceiveContent(ServerCall& call, ThrottledRequest& requ
       co_return status;
     }
     written_size += part.size();
+    if (clock_.Now() >= credit_time + kUploadProgressInterval) send_credit();
     written.NotifyAll();
   }
   co_return {};

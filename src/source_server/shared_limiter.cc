@@ -53,15 +53,18 @@ void SharedLimiter::FinishRequest(const Urgency& urgency) {
 bool SharedLimiter::HasCapacityFor(const Urgency& urgency, TimePoint now,
                                    size_t max_pending_count) const {
   const auto pending_count = static_cast<size_t>(counters_.pending_count.value());
+  const auto job = pending_count_by_job_.find(urgency.job_id);
+  const size_t job_pending_count = job == pending_count_by_job_.end() ? 0 : job->second;
   if (urgency.priority == Priority::kPublish) {
     // A client can delay its responses for as long as it likes, so they keep no write out.
     const int64_t busy_count = counters_.pending_count.value() - counters_.sending_count.value();
-    return std::cmp_less(4 * busy_count, max_pending_count);
+    // The writers of one draft could win every free slot, so a job leaves an eighth of its count
+    // free for other drafts and for the records of the metadata nodes.
+    const auto reserved_count = static_cast<int64_t>(job_pending_count / 8);
+    return std::cmp_less(4 * (busy_count + reserved_count), max_pending_count);
   }
   if (urgency.IsEarly(now)) return 4 * pending_count < max_pending_count;
   if (pending_count < max_pending_count / 2) return true;
-  const auto job = pending_count_by_job_.find(urgency.job_id);
-  const size_t job_pending_count = job == pending_count_by_job_.end() ? 0 : job->second;
   if (urgency.job_id == kRosterJobId) return job_pending_count < kRosterSlotCount;
   return pending_count + job_pending_count < max_pending_count;
 }
