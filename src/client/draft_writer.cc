@@ -20,6 +20,15 @@ Status ValidateUploadKey(std::string_view key) {
   return ValidateKey(key).and_then([&] { return RefuseTemporaryFile(key); });
 }
 
+// The metadata node's probe says nothing about another location in `local`, such as a proxy.
+std::optional<UploadChecksum> GetVerifiedChecksum(const DraftInfo& draft,
+                                                  const SourceConfig& local) {
+  if (!draft.upload_checksum || *draft.upload_checksum > std::to_underlying(UploadChecksum::kMd5) ||
+      local.has_location())
+    return std::nullopt;
+  return static_cast<UploadChecksum>(*draft.upload_checksum);
+}
+
 }  // namespace
 
 DraftWriter::DraftWriter(const ClientContext& context, DraftInfo info, std::string writer,
@@ -248,8 +257,10 @@ Task<Status> DraftWriter::CheckEndpointOnce(const std::string& blob_name) {
 
 Task<Status> DraftWriter::StoreBlob(std::string name, Buffer bytes, ChunkKind kind) {
   if (Status status = co_await CheckEndpointOnce(name); !status) co_return status;
-  const SourcePutOptions options{.urgency = {.priority = Priority::kPublish, .job_id = job_id_},
-                                 .progress = &progress_};
+  const SourcePutOptions options{
+      .urgency = {.priority = Priority::kPublish, .job_id = job_id_},
+      .progress = &progress_,
+      .verified_checksum = GetVerifiedChecksum(info_, context_.config.source)};
   Status status = co_await context_.source.Put(name, std::vector(1, bytes), options);
   if (!status) status.error() = co_await ExplainError(status.error());
   if (status) ++summary_.blob_count;

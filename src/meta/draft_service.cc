@@ -20,6 +20,9 @@
 namespace tidepool {
 namespace {
 
+// After this time a draft opens without the result, and its writer probes the store itself.
+constexpr Duration kChecksumProbeTimeout = 1s;
+
 wire::DraftT EncodeDraft(const DatasetState& state, const DraftRecord& draft, std::string source) {
   const VersionRecord* version =
       draft.state == DraftState::kCommitted ? FindVersionOfAttempt(state, draft.attempt) : nullptr;
@@ -356,6 +359,10 @@ Task<Result<wire::DraftT>> DraftService::PrepareUploads(wire::DraftT draft,
   draft.has_attempt_directory = *has_directory;
   if (!context_.config.source.endpoints.empty())
     draft.blob_owner_id = ComputeBlobOwnerId(peer.name);
+  // Otherwise every writer process would put the probe's one key.
+  const auto checksum = co_await WithTimeout(context_.runtime.clock(), kChecksumProbeTimeout,
+                                             context_.source.ProbeUploadChecksum());
+  if (checksum && *checksum) draft.upload_checksum = std::to_underlying(**checksum);
   co_return draft;
 }
 

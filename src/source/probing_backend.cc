@@ -18,12 +18,17 @@ class ProbingBackend final : public SourceBackend {
       : backend_(std::move(backend)), key_prefix_(std::move(key_prefix)) {}
 
   Task<Status> Put(std::string key, std::vector<Buffer> parts, SourcePutOptions options) override {
+    if (!checksum_) checksum_ = options.verified_checksum;
     if (Status status = co_await RunProbes(options); !status) co_return status;
     options.checksum = *checksum_;
     // A blob never changes, so a policy can require the condition of every publisher.
     if (key.starts_with(std::format("{}{}", key_prefix_, kDatasetsPrefix)))
       options.if_absent = true;
     co_return co_await backend_->Put(std::move(key), std::move(parts), options);
+  }
+
+  Task<Result<std::optional<UploadChecksum>>> ProbeUploadChecksum() override {
+    co_return (co_await RunProbes({})).transform([this] { return checksum_; });
   }
 
   Task<Status> Read(BackendRead read) override { return backend_->Read(std::move(read)); }

@@ -55,6 +55,9 @@ class SourceBackend {
   virtual Task<Status> Read(BackendRead read) = 0;
   virtual Task<Status> Put(std::string key, std::vector<Buffer> parts,
                            SourcePutOptions options) = 0;
+  virtual Task<Result<std::optional<UploadChecksum>>> ProbeUploadChecksum() {
+    co_return std::nullopt;
+  }
   virtual Task<Result<SourceObject>> Stat(std::string key) = 0;
   // Returns a full page unless the listing ends. Changes only `listing.cursor`.
   virtual Task<Result<std::vector<SourceObject>>> List(SourceListing& listing) = 0;

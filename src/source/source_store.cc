@@ -103,20 +103,22 @@ class RetryingSourceStore final : public SourceStore {
     RequestScheduler& scheduler = target->endpoint->writes;
     RequestPolicy policy = MakeBoundedPolicy(options.urgency);
     policy.progress = options.progress;
-    UploadAttempts attempts(clock_, GetTotalSize(parts), router_->config().retry_timeout);
+    UploadAttempts attempts(clock_, router_->config(), GetTotalSize(parts), options.progress);
     int attempt_count = 0;
     bool may_have_restarted = false;
     Status refusal;
     Status status = co_await scheduler.RunWithRetries(policy, [&]() -> Task<Status> {
       ++attempt_count;
       if (options.needs_identity || (may_have_restarted && !key.starts_with(kControlPrefix))) {
-        const Status checked = MakeMismatchRetryable(co_await CheckDiskOfKey(key));
+        const Status checked =
+            MakeMismatchRetryable(co_await attempts.RunCheck(CheckDiskOfKey(key)));
         if (!checked && checked.error().IsRetryable()) co_return checked;
       }
       options.waits_for_admission = scheduler.WasRefusedRecently();
       const Status written =
-          co_await AttemptPut(*target, key, parts, attempts.StartAttempt(options));
-      attempts.FinishAttempt(written);
+          co_await attempts.RunAttempt(options, [&](SourcePutOptions attempt_options) {
+            return AttemptPut(*target, key, parts, std::move(attempt_options));
+          });
       may_have_restarted =
           GetErrorCode(written) != ErrorCode::kOverloaded && router_->config().url.empty();
       if (options.waits_for_space || GetErrorCode(written) != ErrorCode::kStorageFull)
@@ -136,6 +138,12 @@ class RetryingSourceStore final : public SourceStore {
     if (status) router_->statistics().written_bytes.Add(GetTotalSize(parts));
     if (status && options.progress != nullptr) options.progress->RecordProgress();
     co_return target->Annotate(status, "write");
+  }
+
+  Task<Result<std::optional<UploadChecksum>>> ProbeUploadChecksum() override {
+    const auto target = FindTarget({});
+    if (!target) co_return std::unexpected(target.error());
+    co_return co_await target->backend().ProbeUploadChecksum();
   }
 
   Task<Result<Buffer>> Get(std::string key) override {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -69,6 +70,8 @@ struct SourcePutOptions {
   bool waits_for_space = true;
   // Optional. SourceConfig::retry_timeout then counts from its latest progress.
   SharedProgress* progress = nullptr;
+  // A result of ProbeUploadChecksum in another process, which saves this one the probe.
+  std::optional<UploadChecksum> verified_checksum;
 
   // The SourceStore sets these for each attempt.
   std::function<void(uint64_t)> on_sent;  // Optional. Receives the count of bytes that have left.
@@ -138,6 +141,12 @@ class SourceStore {
   // Stores the concatenation of `parts` atomically, and returns once it is durable.
   virtual Task<Status> Put(std::string key, std::vector<Buffer> parts,
                            SourcePutOptions options) = 0;
+
+  // Returns the checksum that an S3 store verifies, or nullopt for another source. It probes the
+  // store only until that has succeeded once, and makes no retry.
+  virtual Task<Result<std::optional<UploadChecksum>>> ProbeUploadChecksum() {
+    co_return std::nullopt;
+  }
 
   // Returns a whole object of at most 64 MiB.
   virtual Task<Result<Buffer>> Get(std::string key) = 0;

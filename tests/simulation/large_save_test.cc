@@ -54,9 +54,9 @@ class LargeSaveTest : public ::testing::TestWithParam<Protocol> {
           {.listen = source.endpoints.back(), .directory = "/source", .limits = limits_})));
     }
     if (GetParam() == Protocol::kS3) {
-      config_.source.s3 = {
-          .endpoint = "http://source-0:7400", .access_key_id = "id", .secret_access_key = "secret"};
+      config_.source.s3 = {.access_key_id = "id", .secret_access_key = "secret"};
       source = {.url = "s3://tidepool", .s3 = config_.source.s3};
+      source.s3.endpoint = "http://source-0:7400";
     }
     for (const Address& address : config_.metadata) {
       SimProcess& process = simulator_.AddMachine(ParseHostPort(address)->host).AddProcess();
@@ -131,22 +131,27 @@ class LargeSaveTest : public ::testing::TestWithParam<Protocol> {
     EXPECT_LE(catalog_.data.revision - start_revision_, finish_count + 16);
     EXPECT_EQ(Require(committer_->Commit(names_)).object_count, shape.writer_count);
     if (shape.is_link_the_limit) return;  // The link also carries the requests.
-    EXPECT_LT(duration, shape.transfer_duration + kMaxBackoff + 1s);
-    EXPECT_LT(request_count / writer_count, 20 + (shape.transfer_duration / kMaxBackoff));
-    // Only the first attempt of an S3 upload sends its content before the store accepts it.
-    const size_t resent_size = GetParam() == Protocol::kS3 ? shape.object_size : 0;
-    EXPECT_LT(overhead_size, resent_size + (request_count / writer_count * kKiB));
+    // The uploads that an S3 store admits at first, and then queues in silence, time out once.
+    const Duration wasted_duration = GetParam() == Protocol::kS3 ? shape.transfer_duration / 8 : 0s;
+    EXPECT_LT(duration, shape.transfer_duration + wasted_duration + kMaxBackoff + 1s);
+    const int blob_count = shape.object_size > kMiB ? 2 : 1;  // The second has the checksums.
+    EXPECT_LT(request_count / writer_count, blob_count * (20 + (duration / kMaxBackoff)));
+    // Only a first attempt sends content that the source has not admitted.
+    const bool is_resent = GetParam() == Protocol::kS3 || shape.object_size <= 16 * kKiB;
+    EXPECT_LT(overhead_size,
+              (is_resent ? shape.object_size : 0) + (request_count / writer_count * kKiB));
   }
 
-  // Checks that every remaining writer fails with `code`, within `timeout` of now.
+  // Checks that every remaining writer fails within `timeout` of now. The last attempts are
+  // simultaneous, so the source may refuse some as overloaded instead of with `code`.
   void CheckFailure(ErrorCode code, Duration timeout) {
     EXPECT_TRUE(errors_.empty());
     const size_t remaining_count = tasks_.size();
     EXPECT_LT(WaitForWriters(), timeout);
     // The writes that are already admitted may succeed.
     EXPECT_GE(errors_.size() + (shape_.max_pending_requests / 4), remaining_count);
-    ASSERT_FALSE(errors_.empty());
-    for (const Error& error : errors_) EXPECT_EQ(error.code, code) << error.message;
+    EXPECT_TRUE(std::ranges::all_of(errors_, &Error::IsRetryable));
+    EXPECT_TRUE(std::ranges::contains(errors_, code, &Error::code));
   }
 
   // The time for which the admitted uploads of the default SaveShape still make progress.
@@ -232,6 +237,16 @@ TEST_P(LargeSaveTest, AnotherDraftCommitsDuringTheSave) {
   EXPECT_TRUE(simulator_.Run(writer->Write("shard", AsBytes(content_))));
   EXPECT_EQ(Require(writer->Commit()).object_count, 1);
   EXPECT_LT(simulator_.clock().Now() - publish_time, kRetryTimeout / 2);
+}
+
+TEST_P(LargeSaveTest, WritersDoNotProbeTheStore) {
+  StartSave({.max_pending_requests = 8192});
+  const Counter& request_count = servers_.front()->limiter().counters().request_count;
+  const uint64_t initial_count = request_count.value();
+  simulator_.RunFor(1s);
+  // Each writer checks the source's identity, and uploads one blob.
+  EXPECT_NEAR(request_count.value() - initial_count, 2 * shape_.writer_count,
+              shape_.writer_count / 4);
 }
 
 // The following have the default limits. They take minutes and up to tens of GiB, so they run only
