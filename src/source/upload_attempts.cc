@@ -29,16 +29,14 @@ Task<Status> UploadAttempts::RunAttempt(SourcePutOptions options, Attempt attemp
   send_time_ = start_time;
   options.on_sent = std::bind_front(&UploadAttempts::RecordSentSize, this, start_time);
 
-  // An S3 store queues requests in silence. Once it has shown that it is busy, the progress of
-  // other uploads explains that. The rest of `retry_timeout` is for replacing a dead connection.
+  // An S3 store queues requests in silence. The progress of other uploads explains
+  // that. The rest of `retry_timeout` is for replacing a dead connection.
   const auto wait_for_silence = [&]() -> Task<Status> {
-    co_await WaitUntilIdle([&] { return send_time_ + silence_timeout; },
-                           config_.retry_timeout * 2 / 3);
+    co_await WaitUntilIdle([&] { return send_time_ + silence_timeout; }, config_.retry_timeout / 2);
     co_return MakeError(ErrorCode::kDeadlineExceeded, "no traffic with the store for {:.3g} s",
                         ToSeconds(clock_.Now() - send_time_));
   };
-  if (progress_ != nullptr && !config_.url.empty() &&
-      (has_timed_out || options.waits_for_admission)) {
+  if (progress_ != nullptr && !config_.url.empty()) {
     options.min_idle_timeout = kMaxSilenceTimeout;
     last_status_ = co_await WhenAny(attempt(std::move(options)), wait_for_silence());
   } else {

@@ -131,9 +131,7 @@ class LargeSaveTest : public ::testing::TestWithParam<Protocol> {
     EXPECT_LE(catalog_.data.revision - start_revision_, finish_count + 16);
     EXPECT_EQ(Require(committer_->Commit(names_)).object_count, shape.writer_count);
     if (shape.is_link_the_limit) return;  // The link also carries the requests.
-    // The uploads that an S3 store admits at first, and then queues in silence, time out once.
-    const Duration wasted_duration = GetParam() == Protocol::kS3 ? shape.transfer_duration / 8 : 0s;
-    EXPECT_LT(duration, shape.transfer_duration + wasted_duration + kMaxBackoff + 1s);
+    EXPECT_LT(duration, shape.transfer_duration + kMaxBackoff + 1s);
     const int blob_count = shape.object_size > kMiB ? 2 : 1;  // The second has the checksums.
     EXPECT_LT(request_count / writer_count, blob_count * (20 + (duration / kMaxBackoff)));
     // Only a first attempt sends content that the source has not admitted.
@@ -188,6 +186,13 @@ TEST_P(LargeSaveTest, BytesBehindASaturatedLinkAreProgress) {
   CheckSave({.writer_count = 32, .object_size = 4 * kMiB, .is_link_the_limit = true});
 }
 
+// The source admits every upload, and an S3 store then queues most of them in silence.
+TEST_P(LargeSaveTest, QueuedUploadsDoNotTimeOut) {
+  CheckSave({.max_pending_requests = 8192});
+  EXPECT_LT(source_machines_.front()->link().received_bytes,
+            1.1 * shape_.writer_count * shape_.object_size);
+}
+
 TEST_P(LargeSaveTest, OneMetadataNodeIsEnough) {
   StartSave({});
   simulator_.RunFor(20s);
@@ -211,6 +216,15 @@ TEST_P(LargeSaveTest, StoppedSourceFailsEveryWriter) {
   simulator_.RunFor(50s);
   servers_.clear();
   CheckFailure(ErrorCode::kUnavailable, kRetryTimeout + 2s);
+}
+
+TEST_P(LargeSaveTest, SilentSourceFailsEveryWriter) {
+  StartSave({});
+  simulator_.RunFor(50s);
+  simulator_.network().Block("source-0", "*");
+  simulator_.network().Block("*", "source-0");
+  // The first and the last attempt each wait for the silence.
+  CheckFailure(ErrorCode::kDeadlineExceeded, 15s + kRetryTimeout + 11s);
 }
 
 TEST_P(LargeSaveTest, RefusingSourceFailsEveryWriter) {
