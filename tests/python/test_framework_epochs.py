@@ -580,8 +580,14 @@ def test_passes_of_early_hooks_consume_nothing(version, epochs, tmp_path, is_new
     model.setup = model.on_fit_start = model.on_train_epoch_start = read_passes
     create_trainer(tmp_path, max_epochs=2, reload_dataloaders_every_n_epochs=1).fit(model)
     assert model.batches == epochs[0] + epochs[1]
-    if not is_new_loader:  # From `on_train_start`, each pass starts at the trainer's position.
-        assert passes[9::4] == epochs[:2]
+    # Before `on_train_start`, the passes continue each other as in a plain loop.
+    assert passes[:4] == [epochs[0][:1], epochs[0][1:], epochs[1][:1], epochs[1][1:2]]
+    assert passes[4:8] == [epochs[1][2:3], epochs[1][3:], epochs[2][:1], epochs[2][1:2]]
+    for epoch, start in enumerate((8, 12)):  # Later, they start at the trainer's position.
+        whole, first = epochs[epoch], epochs[epoch][:1]
+        following = [whole[1:], epochs[epoch + 1][:1], epochs[epoch + 1][1:2]]
+        rest = following if is_new_loader else [whole, first, first]
+        assert passes[start : start + 4] == [first, *rest]
 
 
 @pytest.mark.parametrize("reader", ["example", "whole_pass", "iterator"])

@@ -6,7 +6,7 @@ import itertools
 
 import pytest
 import torch
-from lightning.pytorch.callbacks import LambdaCallback
+from lightning.pytorch.callbacks import Callback, LambdaCallback
 
 import tidepool
 from tests.python.test_dataset_frameworks import RecordingModel, create_trainer, take_batches
@@ -151,8 +151,8 @@ def test_example_batches_before_a_fit_are_trained_on(version, epochs, tmp_path):
 
 
 @pytest.mark.parametrize("is_new_loader", [False, True])
-@pytest.mark.parametrize("step_count", [3, 8, 11])
-def test_new_trainer_continues_after_the_last_step(
+@pytest.mark.parametrize("step_count", [9, 11, 16])
+def test_new_trainer_continues_after_a_step_of_a_later_epoch(
     version, epochs, tmp_path, step_count, is_new_loader
 ):
     loader, model = create_loader(version), RecordingModel()
@@ -160,6 +160,84 @@ def test_new_trainer_continues_after_the_last_step(
     loader = DataLoader(loader.dataset, 4) if is_new_loader else loader
     create_trainer(tmp_path, max_steps=10).fit(model, loader)
     assert model.batches == list(itertools.chain(*epochs))[: step_count + 10]
+
+
+@pytest.mark.parametrize("is_new_loader", [False, True])
+@pytest.mark.parametrize(
+    "options", [{"fast_dev_run": True}, {"max_steps": 3}, {"max_epochs": 1}], ids=str
+)
+def test_new_trainer_restarts_the_first_epoch(version, epochs, tmp_path, options, is_new_loader):
+    loader, model = create_loader(version), RecordingModel()
+    create_trainer(tmp_path, **options).fit(RecordingModel(), loader)
+    loader = DataLoader(loader.dataset, 4) if is_new_loader else loader
+    create_trainer(tmp_path, max_epochs=2).fit(model, loader)
+    assert model.batches == epochs[0] + epochs[1]
+
+
+@pytest.mark.parametrize("declares_position", [False, True])
+def test_trial_of_a_loaded_state_counts_if_declared(version, epochs, tmp_path, declares_position):
+    loader, model = create_loader(version), RecordingModel()
+    loader.load_state_dict(create_state(version, 1, 8))
+    create_trainer(tmp_path, max_steps=2).fit(RecordingModel(), loader)
+    if declares_position:
+        loader.load_state_dict(loader.state_dict())
+    create_trainer(tmp_path, max_epochs=1).fit(model, loader)
+    assert model.batches == epochs[1][4 if declares_position else 2 :]
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+@pytest.mark.parametrize(("step_count", "epoch"), [(3, 0), (11, 0), (11, 1)])
+def test_set_epoch_after_a_trial_restarts(version, epochs, tmp_path, step_count, epoch, is_wrapped):
+    loader, model = create_loader(version), RecordingModel()
+    training = ForwardingLoader(loader) if is_wrapped else loader
+    create_trainer(tmp_path, max_steps=step_count).fit(RecordingModel(), training)
+    loader.set_epoch(epoch)
+    create_trainer(tmp_path, max_epochs=1).fit(model, training)
+    assert model.batches == epochs[epoch]
+
+
+def test_batch_sampler_selects_the_epoch_of_a_plain_loop(version, epochs):
+    loader = create_loader(version)
+    for epoch in (2, 2, 0, 4):
+        loader.batch_sampler.set_epoch(epoch)
+        assert take_batches(loader) == epochs[epoch]
+
+
+@pytest.mark.parametrize("attribute_name", ["sampler", "batch_sampler"])
+def test_sampler_selects_the_epoch_in_a_hook(version, epochs, tmp_path, attribute_name):
+    loader, model = create_loader(version), RecordingModel()
+    sampler = getattr(loader, attribute_name)
+    model.on_train_epoch_start = lambda: sampler.set_epoch(model.current_epoch + 5)
+    create_trainer(tmp_path, max_epochs=2).fit(model, loader)
+    assert model.batches == epochs[5] + epochs[6]
+
+
+def test_set_epoch_after_a_validation_selects_the_next_one(version, epochs, tmp_path):
+    validation, model = create_loader(version), RecordingModel()
+    model.on_validation_epoch_end = lambda: validation.set_epoch(0)
+    create_trainer(tmp_path, limit_val_batches=1).fit(model, create_loader(version), validation)
+    assert list(model.validation_tokens.values()) == [epochs[0][0]] * 3
+
+
+@pytest.mark.parametrize("hook_name", ["prepare_data", "configure_callbacks", "setup"])
+def test_pass_before_the_callbacks_setup_is_not_refused(version, epochs, tmp_path, hook_name):
+    loader, model, callback, passes = create_loader(version), RecordingModel(), Callback(), []
+    owner = callback if hook_name == "setup" else model
+    setattr(owner, hook_name, lambda *_, **_options: passes.append(take_batches(loader)))
+    create_trainer(tmp_path, max_epochs=1, callbacks=callback).fit(model, loader)
+    assert passes == [model.batches] == epochs[:1]
+
+
+def test_batches_of_a_failed_step_are_counted(version, epochs, tmp_path):
+    class FailingModel(FetchingModel):
+        def training_step(self, dataloader_iter):
+            super().training_step(dataloader_iter)
+            raise KeyError
+
+    loader, model = create_loader(version), FailingModel(3)
+    with pytest.raises(KeyError):
+        create_trainer(tmp_path).fit(model, loader)
+    assert model.batches + take_batches(loader) == epochs[0]
 
 
 def test_new_loader_starts_at_the_epoch_that_its_predecessor_selected(version, epochs, tmp_path):

@@ -23,6 +23,7 @@ class EpochRequests:
         self.unfinished_epoch: int | None = None
         self._sampler = sampler
         self._latest_call: tuple[int, Cursor] | None = None  # With the cursor after it.
+        self._sampler_call: tuple[int, Cursor] | None = None  # Likewise, on `batch_sampler`.
         self._requested_epoch: int | None = None
         self._restored_cursor: Cursor | None = None
 
@@ -43,9 +44,17 @@ class EpochRequests:
     def record_sampler_call(self, epoch: int) -> None:
         """Request `epoch` for an unprepared loader. A prepared one follows with `record_call`."""
         self._requested_epoch = epoch
+        if epoch > self._sampler.get_progress().epoch:
+            self._sampler.select_epoch(epoch)
+        self._sampler_call = epoch, self._sampler.get_progress().cursor
+
+    def apply_sampler_call(self) -> None:
+        """Select the epoch of `record_sampler_call`, unless the position has changed since."""
+        if self._sampler_call and self._sampler_call[1] == self._sampler.get_progress().cursor:
+            self._sampler.select_epoch(self._sampler_call[0])
 
     def clear_calls(self) -> None:
-        self._latest_call = self._requested_epoch = None
+        self._latest_call = self._sampler_call = self._requested_epoch = None
 
     def apply_request(self) -> None:
         """Select the epoch that the program has requested for the pass that is starting."""
