@@ -783,6 +783,18 @@ def test_value_from_before_a_new_scope_conflicts(dataset, write_elsewhere):
     assert read_url(path) == b"concurrent"
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the calls equal those of a constant's assignment"
+)
+def test_element_from_before_a_transaction_conflicts(dataset):
+    array = zarr.create_array(f"tidepool://{dataset}/array", shape=(2,), dtype="uint8")
+    value = array[0]
+    run_in_new_thread(array.__setitem__, 0, 100)
+    with suppress_refusal(), start_new_transaction():
+        array[0] = value + 1
+    assert array[0] == 100
+
+
 def test_older_zarr_array_of_one_thread_conflicts(dataset):
     older = zarr.create_array(url := f"tidepool://{dataset}/array", shape=(1,), dtype="uint8")
     zarr.open_array(url).attrs["first"] = 1

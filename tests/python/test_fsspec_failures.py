@@ -629,17 +629,23 @@ def test_first_use_after_the_main_thread_has_ended(file_system, path, statement)
         "finally: stack.close()",
         "file = fs.open(url, 'wb'); atexit.register(file.close); future.result()",
         "file = fs.open(url, 'wb'); atexit.register(file.close); raise",
-        pytest.param(
-            "file = fs.open(url, 'wb')\ntry: raise\nfinally: file.close()",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a bare raise changes no traceback"
-            ),
+        *(
+            pytest.param(
+                statements,
+                marks=pytest.mark.xfail(
+                    strict=True, raises=AssertionError, reason="a bare raise changes no traceback"
+                ),
+            )
+            for statements in (
+                "file = fs.open(url, 'wb')\ntry: raise\nfinally: file.close()",
+                "with io.TextIOWrapper(fs.open(url, 'wb')) as file: file.write('prefix'); raise",
+            )
         ),
     ],
 )
 def test_handler_that_raises_again_keeps_the_previous_content(file_system, path, statements):
     program = (
-        "import atexit, concurrent.futures, contextlib, sys, fsspec\n"
+        "import atexit, concurrent.futures, contextlib, io, sys, fsspec\n"
         "fs, url = fsspec.filesystem('tidepool'), 'tidepool://' + sys.argv[1]\n"
         "future = concurrent.futures.ThreadPoolExecutor().submit({}.pop, 'key')\n"
         "try: future.result()\n"

@@ -272,6 +272,51 @@ def test_process_pool_serves_another_thread_during_a_transaction(file_system, ur
     assert read_files(url) == [b"old", b"independent"]
 
 
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+@pytest.mark.parametrize("is_thread_earlier", [False, True])
+def test_process_of_another_thread_is_refused_during_a_transaction(
+    file_system, url, start_method, is_thread_earlier
+):
+    def run_process(key):
+        task = create_write_task(f"{url}/{key}", b"process")
+        (process := multiprocessing.get_context(start_method).Process(target=task)).start()
+        process.join()
+        return process.exitcode
+
+    with open_pool("executor") as submit_task:
+        if is_thread_earlier:
+            submit_task(int)()
+        with roll_back(file_system):
+            assert submit_task(run_process, "a")() == 1
+        assert submit_task(run_process, "b")() == 0
+    assert read_files(url) == [b"old", b"process"]
+
+
+@pytest.mark.parametrize("kind", ["executor", "pool"])
+def test_process_pool_refuses_the_tasks_of_a_thread_from_a_transaction(file_system, url, kind):
+    def run_task(key):
+        with open_pool(kind, "fork") as submit_task:
+            submit_task(create_write_task(f"{url}/{key}", b"task"))()
+
+    with open_pool("executor") as submit_job:
+        with roll_back(file_system), pytest.raises(InvalidArgumentError, match="of process"):
+            submit_job(run_task, "a")()
+        submit_job(run_task, "b")()
+    assert read_files(url) == [b"old", b"task"]
+
+
+def test_process_of_a_signal_handler_survives_rollback(file_system, url, set_handler):
+    def save_file(_number, _frame):
+        task = create_write_task(f"{url}/a", b"handler")
+        (process := multiprocessing.get_context("fork").Process(target=task)).start()
+        process.join()
+
+    set_handler(save_file)
+    with roll_back(file_system):
+        signal.raise_signal(signal.SIGUSR1)
+    assert read_files(url) == [b"handler", b"old"]
+
+
 def test_pickled_instance_is_refused_during_its_transaction(file_system, url):
     program = "import pickle, sys; pickle.load(sys.stdin.buffer).rm(sys.argv[1])"
     with roll_back(file_system):
