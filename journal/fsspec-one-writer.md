@@ -62,9 +62,41 @@ Three false refusals would have blocked a sole writer for the life of the proces
 - The first version took a preview at each attempt to commit a named draft. A finished writer has none, so a repeated commit failed.
   It also took two for each checked write, each of which uploads the buffered data.
 
+## What an independent test found
+
+The first version of the rule misidentified three writers, and each lost data. `test_fsspec_writers.py` has 16 cases that fail on it.
+
+| Wrong guess | Loss | Correction |
+|---|---|---|
+| pyarrow's threads work for the instance's creator | A pool job's `write_dataset` counted as the main thread's, which then erased it. A queued one committed after a rollback | They work for the only writer that waits in `write_dataset` or `copy_files` for that instance, and otherwise for a new writer |
+| Every thread without a `threading.Thread` is pyarrow's | An embedding server's threads were one writer, and could close each other's files | A thread is pyarrow's only if it has entered Python through pyarrow's handler or a `close` |
+| Only `ThreadPoolExecutor` has jobs | A `ThreadPool` job erased another's update, and committed the prefix of a failed submitter | Each job is a writer. The items in one chunk of `map` are one job, since the pool runs them as one call |
+
+| Option for pyarrow's threads | Result |
+|---|---|
+| Each callback is a new writer | Not built. It is safe, but refuses a second `write_dataset` after a read, and one with `delete_matching` after its removal |
+| The creator, until another writer uses the instance | Not built. With `overwrite_or_ignore`, a trace showed no call of the file system in the caller's thread |
+| A wrapper of `write_dataset` | Not built. It misses the call that imports the adapter, and a name that was imported earlier |
+| **Search the other threads for the waiting call** | Chosen. Signal detection and `copy_files` already search them. If pyarrow renames a function, the result is a refusal |
+
+The rule also refused two ordinary zarr programs, with no practical remedy: background saves with `mode="w"`, and the removal of an array
+that a pool had filled. Written metadata and the read of a partial chunk bind a file to a job, although the program has read nothing.
+18 cases of `test_fsspec_zarr_overwrites.py` failed.
+
+| Option | Result |
+|---|---|
+| Written metadata is no read | Not built. An attribute of a created array could erase another process's change, and the chunks stay refused |
+| A directory's listing is a read of its files | Not built. A program that has processed a file would remove another process's newer one |
+| **The removal of a whole array ignores the scope's other writers, unless the remover may be a reader** | Chosen. A record keeps the range of its readers' ids, which adds 8 bytes. Another process's change is still refused |
+
+That is the one exception to the rule: if one writer reads an array and a second changes it, a third may remove it, as at 1f1213b.
+
+A process that another thread started during a transaction wrote outside it. Every open transaction now gives its token to each new
+process, whichever thread starts it. The price is a refusal of an unrelated process that writes the same dataset before the commit, or after a rollback.
+
 ## Memory
 
-The prototype stored a Python object for each file. Records are again packed into hash buckets, in 57 bytes. Growth of the anonymous resident
+The prototype stored a Python object for each file. Records are again packed into hash buckets, in 57 bytes when this was measured, and now in 65. Growth of the anonymous resident
 memory for each file, after `cat_file` of 500,000 empty files, in three runs of each, on a busy machine:
 
 | Instance | 1f1213b | Now | CPU time at 1f1213b | Now |
@@ -81,7 +113,20 @@ The excess over the records was not profiled. The buckets grow by reallocation.
 | One writer stores two values from one read, and erases the first | A job that resumes and then saves twice makes the same calls. Local files and s3fs do the same |
 | A value is carried into a new scope that reads the file, as zarr does for a partial chunk | The remedy makes the same calls. At 1f1213b a transaction was no scope, so this was refused there |
 | Another process restores exactly the content that a scope expects | States are fingerprints of content. The write erases only that content |
-| Another thread writes by URL for a transaction | It is outside the transaction, like an unrelated thread's write |
+| Another thread writes by URL for a transaction, or an earlier thread submits a process pool's task for it | It is outside the transaction. `test_process_pool_serves_another_thread_during_a_transaction` is an unrelated thread with the same calls |
+| A queue's consumer, or one chunk of `ThreadPool.map`, stores two values from one read | It is one writer, as in the first row |
+
+The second row's two histories, where `array[0]` is 0 at first:
+
+| Step | Remedy for a constant | Stale value | Calls of the file system |
+|---|---|---|---|
+| 1 | `assert array[0] == 0` | `value = array[0]` | Read `c/0` |
+| 2 | Another thread sets `array[0] = 100` | The same | Read and write `c/0` |
+| 3 | In a transaction, `array[0] = 1` | In a transaction, `array[0] = value + 1` | Read `c/0`, and write the same bytes |
+
+zarr receives equal arguments, so even a wrapper of zarr could not separate them. Ignoring zarr's own read in step 3 would refuse both, and with
+them the remedy of one transaction for each assignment. The read also looks like any other, unless the adapter inspects zarr's coroutines.
+`test_constant_assignment_after_another_threads` shows the remedy, and `test_element_from_before_a_transaction_conflicts` is the expected failure.
 
 ## Whether the tests can fail
 
