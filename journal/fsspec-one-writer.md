@@ -87,7 +87,7 @@ that a pool had filled. Written metadata and the read of a partial chunk bind a 
 |---|---|
 | Written metadata is no read | Not built. An attribute of a created array could erase another process's change, and the chunks stay refused |
 | A directory's listing is a read of its files | Not built. A program that has processed a file would remove another process's newer one |
-| **The removal of a whole array ignores the scope's other writers, unless the remover may be a reader** | Chosen. A record keeps the range of its readers' ids, which adds 8 bytes. Another process's change is still refused |
+| **The removal of a whole array ignores the scope's other writers, unless the remover may be a reader** | Chosen. A record keeps the range of its readers' ids, which adds 6 bytes (8 exceeded the tested 80 bytes for each file, at 80.3). Another process's change is still refused |
 
 That is the one exception to the rule: if one writer reads an array and a second changes it, a third may remove it, as at 1f1213b.
 
@@ -96,7 +96,7 @@ process, whichever thread starts it. The price is a refusal of an unrelated proc
 
 ## Memory
 
-The prototype stored a Python object for each file. Records are again packed into hash buckets, in 57 bytes when this was measured, and now in 65. Growth of the anonymous resident
+The prototype stored a Python object for each file. Records are again packed into hash buckets, in 57 bytes when this was measured, and now in 63. Growth of the anonymous resident
 memory for each file, after `cat_file` of 500,000 empty files, in three runs of each, on a busy machine:
 
 | Instance | 1f1213b | Now | CPU time at 1f1213b | Now |
