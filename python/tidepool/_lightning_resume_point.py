@@ -25,6 +25,9 @@ class ResumePoint(NamedTuple):
     layouts: Sequence[list[int]] = ()  # The world size and the batch size.
     states: Sequence[dict[str, Any]] = ()
     epoch_offsets: Sequence[int] = ()  # The loader's epoch minus the trainer's.
+    has_loaded_states: Sequence[bool] = ()  # No step has followed the program's `load_state_dict`.
+    # False if the latest reload has shown that the program passes no state to a new loader.
+    continues_states: Sequence[bool] = ()
     # The later batches whose gradients were only accumulated, which a checkpoint does not store.
     accumulated_batch_count: int = 0
     has_fetched_batch: bool = False  # Without `cursors`: the states are one batch after this point.

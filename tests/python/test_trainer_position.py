@@ -6,7 +6,9 @@ import itertools
 
 import pytest
 import torch
+from lightning.pytorch import LightningDataModule
 from lightning.pytorch.callbacks import Callback, LambdaCallback
+from lightning.pytorch.utilities import CombinedLoader
 
 import tidepool
 from tests.python.test_dataset_frameworks import RecordingModel, create_trainer, take_batches
@@ -254,6 +256,116 @@ def test_hook_that_selects_finished_epochs_repeats_nothing(version, epochs, tmp_
     model.on_train_epoch_start = lambda: loader.set_epoch(model.current_epoch)
     create_trainer(tmp_path).fit(model, loader)
     assert model.batches == epochs[1][-(-position // 4) :] + epochs[2]
+
+
+@pytest.mark.parametrize("position", [8, 30])
+def test_finished_epochs_are_empty_beside_a_longer_loader(version, epochs, tmp_path, position):
+    loader, model = create_loader(version), RecordingModel()
+    loader.load_state_dict(create_state(version, 1, position))
+    model.on_train_epoch_start = lambda: loader.set_epoch(model.current_epoch)
+    model.on_before_batch_transfer = lambda batch, _: (
+        torch.tensor([[-1]]) if batch[0] is None else batch[0]
+    )
+    loaders = CombinedLoader([loader, create_loader(version, 15)], "max_size")
+    create_trainer(tmp_path).fit(model, loaders)
+    batches = [batch for batch in model.batches if batch != [-1]]
+    assert batches == epochs[1][-(-position // 4) :] + epochs[2]
+
+
+def test_checkpoint_before_the_first_step_keeps_a_loaded_state(version, epochs, tmp_path):
+    def fit_model(checkpoint_path=None, **options):
+        loader, model = create_loader(version), RecordingModel()
+        loader.load_state_dict(create_state(version, 1, 8))
+        model.on_train_epoch_start = lambda: loader.set_epoch(model.current_epoch)
+        create_trainer(tmp_path, **options).fit(model, loader, ckpt_path=checkpoint_path)
+        return model.batches
+
+    def save_checkpoint(trainer, _):
+        trainer.save_checkpoint(tmp_path / f"{trainer.current_epoch}.ckpt")
+
+    expected = fit_model(callbacks=LambdaCallback(on_train_epoch_start=save_checkpoint))
+    for epoch in (0, 1):
+        assert fit_model(tmp_path / f"{epoch}.ckpt") == expected == epochs[1][2:] + epochs[2]
+
+
+def test_point_with_the_position_of_a_sanity_check_starts_its_epoch(version, epochs, tmp_path):
+    """Commit 1f1213b saved such a point if the training loader was also the validation loader."""
+    path, model = tmp_path / "start.ckpt", RecordingModel()
+    saver = LambdaCallback(on_train_epoch_start=lambda trainer, _: trainer.save_checkpoint(path))
+    create_trainer(tmp_path, max_epochs=1, callbacks=saver).fit(model, create_loader(version))
+    point = (checkpoint := torch.load(path))["tidepool_resume_point"]
+    del point["has_loaded_states"], point["continues_states"]
+    point.update(cursors=[[0, 8]], states=[create_state(version, 0, 8)])
+    torch.save(checkpoint, path)
+    create_trainer(tmp_path, max_epochs=1).fit(model, create_loader(version), ckpt_path=path)
+    assert model.batches == epochs[0] * 2
+
+
+def test_reloaded_wrapper_saves_beside_a_validation_of_its_dataset(version, epochs, tmp_path):
+    def fit_model(checkpoint_path=None, **options):
+        dataset, model = TokenWindowDataset(version, 1), RecordingModel()
+        model.train_dataloader = lambda: ForwardingLoader(DataLoader(dataset, 4))
+        model.val_dataloader = lambda: DataLoader(dataset, 4)
+        options |= {"max_epochs": 2, "reload_dataloaders_every_n_epochs": 1}
+        create_trainer(tmp_path, **options).fit(model, ckpt_path=checkpoint_path)
+        return model.batches
+
+    path = tmp_path / "start.ckpt"
+    saver = LambdaCallback(on_train_epoch_start=lambda trainer, _: trainer.save_checkpoint(path))
+    assert fit_model(callbacks=saver) == epochs[0] + epochs[1]
+    assert fit_model(path) == epochs[1]
+
+
+def test_set_epoch_between_epochs_restarts_a_cycled_loader(version, epochs, tmp_path):
+    loader, model = create_loader(version), RecordingModel()
+    model.on_train_epoch_end = lambda: loader.set_epoch(model.current_epoch + 1)
+    model.on_before_batch_transfer = lambda batch, _: batch[0]
+    create_trainer(tmp_path, max_epochs=2).fit(model, [loader, create_loader(version, 3)])
+    assert model.batches == epochs[0] + epochs[1][:2] + epochs[1] + epochs[2][:2]
+
+
+class RestoringDataModule(LightningDataModule):
+    """Loads the checkpoint's state into only the first loader of a run."""
+
+    def __init__(self, version):
+        super().__init__()
+        self.version, self.loader, self.states = version, None, []
+
+    def train_dataloader(self):
+        self.loader = create_loader(self.version)
+        if self.states:
+            self.loader.load_state_dict(self.states.pop())
+        return self.loader
+
+    def state_dict(self):
+        return self.loader.state_dict()
+
+    def load_state_dict(self, state):
+        self.states = [state]
+
+
+FIRST_RELOAD = pytest.mark.xfail(
+    reason="a program that passes its state to each new loader has made the same calls so far",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize(
+    ("reload_interval", "step_count"),
+    [(1, 4), (2, 2), (2, 8), pytest.param(1, 2, marks=FIRST_RELOAD)],
+)
+def test_data_module_that_restores_its_loader_resumes_short_epochs(
+    version, tmp_path, reload_interval, step_count
+):
+    def fit_model(checkpoint_path=None, **options):
+        options |= {"limit_train_batches": 2, "reload_dataloaders_every_n_epochs": reload_interval}
+        trainer, model = create_trainer(tmp_path, max_epochs=5, **options), RecordingModel()
+        trainer.fit(model, datamodule=RestoringDataModule(version), ckpt_path=checkpoint_path)
+        return model.batches
+
+    expected = fit_model(callbacks=save_each_step(tmp_path, paths := []))
+    assert fit_model(paths[step_count - 1]) == expected[step_count:]
 
 
 def test_checkpoint_of_another_loader_selects_the_trainers_epoch(version, epochs, tmp_path):
