@@ -48,11 +48,39 @@ state has shortened. Lightning then fetches a batch of the cycled loader and dis
 
 | Program | Outcome |
 |---|---|
-| Finishes an epoch in a plain loop, then calls `fit` | Refused until it declares a position, since that loop may have trained. With a data module it is not: its `setup` precedes the callback's, so its pass for statistics looks the same |
+| Finishes an epoch in a plain loop, then calls `fit` | Refused until it declares a position, since that loop may have trained. Not if the program has a hook that precedes the callback's `setup`, such as a data module's, whose pass for statistics looks the same |
 | Loads its checkpoint's state into every reloaded loader, with short epochs | The first epoch equals that of a program that continues one pass, and repeats nothing. The next reload shows the difference, and is refused |
 | Repeats `next(iter(loader))` in steps, or cycles a trainer's loader | No error. A hook that logs a fixed example within each step makes the same calls. PyTorch's loader with a `DistributedSampler` also repeats the batch |
 | Starts several passes in hooks before `on_train_start` | No error. They continue each other, as in a plain loop, because the callback does not know the loaders yet |
-| Passes a trained loader to a new `Trainer` | It continues after the last step. 1f1213b repeated epoch 0 if training had not left it |
+| Passes a trained loader to a new `Trainer` | It continues after the last step, unless training has not left its first epoch: see below |
 | A wrapper reads in `__iter__` | Refused at the first step. Lightning calls `iter` once only to check the loader, so those batches were omitted |
 
-The tests of these rules ran with Lightning 2.5.6 and 2.6.6.
+## A step is not one fetch
+
+An independent test found nine regressions against 1f1213b, seven of them silent. Most had one cause: the callback assumed that each step takes one
+new batch from each loader, and the loader guessed the rest from the order of calls. The callback now reads and restores Lightning's own iterators.
+`test_trainer_iterators.py` has these cases.
+
+| Case | Fault | Change |
+|---|---|---|
+| A resume after a loader's last batch | The loader took the iterator that preceded the resume for the trainer's. A generator calls `iter` later, and delivered an extra batch | The callback empties Lightning's iterator. No iterator is identified |
+| `max_size_cycle` ends below its batch count | Lightning does not save which loaders have ended, so a resume cycled on | A loader has been cycled if the epoch has more steps than its position has batches |
+| Another loader has no length | Lightning cycles during its prefetch, before the step is counted, so the last batch was repeated | A new pass skips the fetched, uncounted batches. That also lets `dataloader_iter` cycle within a step |
+| The same in a validation | The prefetch precedes the first hook, which selects the epoch | Only Tidepool's items of the prefetched batch are read again. Restarting the fetcher would lose an item of a stream |
+| A wrapper omits a batch | The position lagged, and the next epoch was that one batch | Refused when the pass ends. The remedy is to yield `None` |
+| An unrecognized wrapper trains on the validation loader | No step moved the position | Refused when its pass starts in the epoch's first fetch |
+
+An omission cannot be refused earlier. A wrapper that omits the first batch and one that prefetches one batch make the same calls until the pass ends.
+1f1213b resumed the first exactly, and the second from only 2 of 8 checkpoints. Now it is the reverse, so a checkpoint before the refusal repeats a batch; that keeps an expected failure.
+
+The other faults were wrong readings of the second rule.
+
+- Counting every trained step made a real run omit the batch of its `fast_dev_run`, and gave each trial of a sweep other data. A new `Trainer` again restarts
+  a first epoch, as PyTorch's loader does. Refusing would have stopped that common program.
+- `set_epoch` before a `fit`, on `sampler` or `batch_sampler`, or after a validation was ignored. On `sampler`, only the running trainer's own epoch number still is.
+- A data module that restores its loader once looked like a program that passes its state to each reloaded loader. The checkpoint now records what the latest
+  reload did. Before the first reload the two make the same calls. Continuing the state repeats nothing for either, so that case continues, and keeps an expected failure.
+
+Under DDP with unequal batch counts, a save at an epoch's end gives a Gloo timeout, also at 1f1213b: rank 0 waits in the backward pass of its extra step, which the other rank never runs.
+
+The first version of these rules was tested with Lightning 2.5.6 and 2.6.6.
