@@ -28,7 +28,7 @@ Status ListDrafts(const CommandContext& context, const std::string& dataset) {
 Status AbortDraft(const CommandContext& context, const std::string& handle) {
   return context.client.AbortDraft(handle).transform([&] {
     PrintResult(context.is_json, {{"handle", handle}},
-                std::format("Draft {} is not open; 'tidepool gc' frees its bytes", handle));
+                std::format("Draft {} is aborted; 'tidepool gc' frees its bytes", handle));
   });
 }
 

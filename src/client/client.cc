@@ -20,7 +20,8 @@ Result<T> CallMeta(Client::Impl& client, Task<Result<T>> (MetaClient::*method)(P
 
 // The key of the result is the attempt id.
 Result<DatasetPath> ParseDraftHandle(std::string_view handle) {
-  Result<DatasetPath> path = ParseDatasetPath(handle);
+  Result<DatasetPath> path =
+      ParseDatasetPath(handle.substr(0, handle.find_last_not_of("/ \t\r\n") + 1));
   if (path && path->version == kLatestVersion && !path->key.empty()) return path;
   return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a draft handle", handle);
 }

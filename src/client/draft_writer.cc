@@ -222,7 +222,9 @@ Task<Result<VersionInfo>> DraftWriter::Commit(std::vector<std::string> writers,
 
 Task<Status> DraftWriter::Abort() {
   is_writable_ = false;
-  co_return co_await context_.meta.AbortDraft(info_.dataset, info_.attempt);
+  const Status status = co_await context_.meta.AbortDraft(info_.dataset, info_.attempt);
+  // The record of a collected attempt is erased after kTombstoneLifetime.
+  co_return GetErrorCode(status) == ErrorCode::kNotFound ? Status() : status;
 }
 
 Status DraftWriter::CheckWritable() const {

@@ -53,8 +53,8 @@ class DraftWriter {
   Task<Result<bool>> TryReuseBaseObject(StoredObject object);
 
   // Makes the commit require the other shards of this import.
-  void AddImportShard(uint32_t index, uint32_t count) {
-    summary_.import_shards.emplace_back(index, count);
+  void AddImportShard(uint32_t index, uint32_t count, uint64_t listing_hash) {
+    summary_.import_shards.emplace_back(index, count, listing_hash);
   }
 
   // Runs `writes`, which adds many objects. Unless it succeeds, the writer can never finish.

@@ -73,8 +73,9 @@ class Importer {
       if (!log) co_return std::unexpected(log.error());
       log_ = *std::move(log);
     }
-    if (options_.shard_count > 1) draft_.AddImportShard(options_.shard_index, options_.shard_count);
     const Status imported = co_await ImportListing(std::move(listing));
+    if (options_.shard_count > 1)
+      draft_.AddImportShard(options_.shard_index, options_.shard_count, listing_hash_);
     const Status logged = co_await LogCopies();
     co_return imported ? logged : imported;
   }
@@ -175,6 +176,7 @@ class Importer {
 
   Task<Status> SubmitObject(TaskPool& pool, const SourceListing& listing, std::string key,
                             std::optional<InputFile> file = std::nullopt) {
+    listing_hash_ += ComputeHash64(AsBytes(key));
     if (!IsInShard(key)) co_return {};
     const Original original{.key = key.substr(listing.prefix.size()),
                             .blob = {.store = listing.store, .key = key},
@@ -347,6 +349,7 @@ class Importer {
   ImportOptions options_;
   std::vector<std::string> cluster_roots_;  // The client's own import_roots may differ.
   ProgressCounters& progress_;
+  uint64_t listing_hash_ = 0;  // A sum, since hosts can list a directory in different orders.
   std::unique_ptr<ImportLog> log_;
   std::vector<std::pair<BlobLocation, StoredObject>> unlogged_copies_;
   TimePoint next_log_time_ = clock_.Now() + kCopyLogInterval;

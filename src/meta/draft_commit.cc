@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/base64.h"
@@ -47,21 +48,24 @@ const VersionRecord* FindExpectedVersion(const DatasetState& state, const DraftR
   return version != nullptr && version->state < VersionState::kCollecting ? version : nullptr;
 }
 
-// Every shard of a count must be imported equally often, since a draft can have several locations.
+// The shards of one import have listed the same keys. A draft can have several imports.
 Status CheckImportShardsAreComplete(const std::map<std::string, wire::WriterRequestT>& writers) {
-  std::map<uint32_t, std::map<uint32_t, size_t>> import_counts;  // By shard count and index.
+  std::set<std::tuple<uint64_t, uint32_t, uint32_t>> shards;
   for (const wire::WriterRequestT& writer : writers | std::views::values) {
     for (const wire::ImportShard& shard : writer.import_shards)
-      ++import_counts[shard.count()][shard.index()];
+      shards.emplace(shard.listing_hash(), shard.count(), shard.index());
   }
-  for (auto& [shard_count, counts] : import_counts) {
-    const size_t expected_count = std::ranges::max(counts | std::views::values);
-    for (uint32_t index = 0; index < shard_count; ++index) {
-      if (counts[index] == expected_count) continue;
-      return MakeError(
-          ErrorCode::kConflict,
-          "cannot commit: an import lacks shard {} of {}: run its writer, and repeat the commit",
-          index, shard_count);
+  for (const auto& [name, writer] : writers) {
+    for (const wire::ImportShard& shard : writer.import_shards) {
+      // The indexes form a cycle, which is complete if each has its successor.
+      const uint32_t next_index = shard.index() + 1 < shard.count() ? shard.index() + 1 : 0;
+      if (shards.contains({shard.listing_hash(), shard.count(), next_index})) continue;
+      return MakeError(ErrorCode::kConflict,
+                       "cannot commit: the import of writer {:?} lacks shard {} of {}: run its "
+                       "writer, and repeat the commit. If that writer has finished, it had other "
+                       "shard options, other keys in its location or an earlier release: repeat "
+                       "every shard with another attempt token",
+                       name, next_index, shard.count());
     }
   }
   return {};

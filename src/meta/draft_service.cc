@@ -461,8 +461,14 @@ Task<Status> DraftService::AbortDraft(wire::AttemptRequestT request) {
       return MakeError(ErrorCode::kConflict, "draft '{}' was already committed as version {}",
                        version->draft, version->number);
     }
-    if (const auto draft = FindOpenDraft(transaction.state(), request.attempt))
-      AbortAttempt(transaction, **draft, "aborted");
+    const auto* draft = transaction.state().FindRecord<DraftRecord>(request.attempt);
+    if (draft == nullptr) {
+      return MakeError(ErrorCode::kNotFound,
+                       "dataset '{}' has no draft attempt {:?}: 'tidepool draft list' shows the "
+                       "handles of the open ones",
+                       request.dataset, request.attempt);
+    }
+    if (draft->state == DraftState::kOpen) AbortAttempt(transaction, *draft, "aborted");
     return {};
   };
   const Status status = co_await context_.datasets.UpdateRecords(request.dataset, 1, abort_draft);

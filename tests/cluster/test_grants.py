@@ -132,6 +132,18 @@ def test_draft_of_another_identity_is_neither_joined_nor_fenced(teams, dataset, 
     assert teams.run("bob", f"cat {dataset}/shard").stdout == b"of alice"
 
 
+def test_draft_commands_need_a_read_grant_and_the_drafts_owner(teams, dataset):
+    dataset = f"vision-{dataset}"
+    draft = teams.connect("bob").publish(dataset, draft="pending")
+    assert draft.handle in teams.run("carol", f"draft list {dataset}").stdout.decode()
+    teams.assert_refused("carol", f"draft list vision-private-{dataset}", "grant")
+    for identity in ("carol", "dave"):
+        teams.run(identity, f"draft abort {draft.handle}", exit_code=PERMISSION_DENIED)
+    assert len(teams.connect("bob").list_drafts(dataset)) == 1
+    teams.run("bob", f"draft abort {draft.handle}")
+    assert teams.connect("bob").list_drafts(dataset) == []
+
+
 def test_creator_survives_collection_and_the_loss_of_the_catalog(start_cluster):
     teams = Teams(start_cluster("--secure", host_count=0))
     for identity in ("alice", "admin", "admin"):

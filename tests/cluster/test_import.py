@@ -3,6 +3,7 @@
 import json
 import mmap
 import os
+import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -203,6 +204,38 @@ def test_commit_is_refused_until_every_shard_is_imported(cluster, dataset, tmp_p
             assert f"lacks shard {1 - index} of 2" in result.stderr
     commit_writers(cluster, dataset, tmp_path / "empty", ",".join(writers))
     assert cluster.list_versions(dataset) == [1]
+    assert cluster.download(dataset, tmp_path / "output") == objects
+
+
+def test_commit_is_refused_for_shards_of_different_locations(cluster, dataset, tmp_path):
+    for index, name in enumerate("ab"):
+        location = write_tree(tmp_path / name, {f"{name}-{key}": b"content" for key in range(20)})
+        import_shard(cluster, dataset, location, index, index, 2)
+    result = commit_writers(cluster, dataset, tmp_path / "empty", "0,1", exit_code=5)
+    assert "lacks shard 1 of 2" in result.stderr
+
+
+def test_hosts_import_one_location_through_different_paths(cluster, dataset, tmp_path):
+    objects = {f"directory-{index % 3}/{index}": b"content" for index in range(20)}
+    for index in range(2):
+        location = write_tree(tmp_path / f"mount-{index}", objects)
+        import_shard(cluster, dataset, location, index, index, 2)
+    commit_writers(cluster, dataset, tmp_path / "empty", "0,1")
+    assert cluster.download(dataset, tmp_path / "output") == objects
+
+
+def test_commit_names_the_shard_that_a_wrong_index_omits(cluster, dataset, tmp_path):
+    objects = {f"{index}": b"content" for index in range(50)}
+    originals = write_tree(tmp_path / "originals", objects)
+    for writer, index in enumerate([0, 1, 1]):
+        import_shard(cluster, dataset, originals, writer, index, 3)
+    result = commit_writers(cluster, dataset, tmp_path / "empty", "0,1,2", exit_code=5)
+    assert re.search("lacks shard 2 of 3.*another attempt token", result.stderr)
+    draft = [SHARED_DRAFT[0], "--attempt=second"]
+    for index in range(3):
+        shard = [f"--writer={index}", f"--shard-index={index}", "--shard-count=3"]
+        commit_option = "--commit-writers=0,1,2" if index == 2 else "--no-commit"
+        cluster.run("import", dataset, originals, *draft, *shard, commit_option)
     assert cluster.download(dataset, tmp_path / "output") == objects
 
 
