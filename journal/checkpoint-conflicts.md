@@ -6,7 +6,7 @@ checkpoint](bug-wrong-clock-lets-delayed-save-replace-successor.md) when those c
 paused job called after it resumed.
 
 **Rule.** A process takes a baseline once for each dataset: by loading `latest`, by a save, or from a listing that answers within 1 s
-of `CLOCK_BOOTTIME` while its first call blocks. A save may replace the versions up to the highest one that the process had listed or
+of `CLOCK_BOOTTIME` while its first call blocks. A save may replace the versions that the process had listed or
 loaded at the call, its own, and later versions with the same `.metadata`.
 
 | Option | Result |
@@ -35,6 +35,9 @@ finds the dataset empty, does not depend on the bound.
 - The remedy was `read_metadata`, which raises if `latest` has no `.metadata`, so a job could never save after an export. `allow_replacement` reads no checkpoint.
 - A forked child started without a baseline, listed anew, and replaced the successor's checkpoint with its parent's state. It now inherits the baseline.
   It does not share its parent's save ids, since a launcher may fork both a job and its successor.
+- Every number up to the highest known one counted as known, but after a restore the new range can lie below a lost one. The process now keeps the
+  set of numbers. Comparing publication times too was rejected, since it depends on clocks again. A load of `latest` lists nothing, so the earlier
+  versions become known only at the first save: if the loaded version is deleted before that, the save is refused.
 - Partial versions were skipped, but `fs.put` uploads a loadable checkpoint as one. Their `.metadata` now counts like any other.
 
 **No fix.** A successor that commits within that second is concurrent with the call. A process that is paused before its first call

@@ -1,6 +1,7 @@
 import dataclasses
 import multiprocessing
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -18,6 +19,7 @@ from torch.distributed._shard.sharding_spec import ChunkShardingSpec
 from torch.utils._pytree import tree_map_only
 
 import tidepool
+from tests.cluster.test_partial_restore import erase_catalog, wait_for_index
 from tests.python.format_1_checkpoint_job import create_state as create_format_1_state
 from tests.support.cluster import wait_until
 from tidepool.torch import CheckpointReader, CheckpointWriter, _checkpoint_conflicts
@@ -430,6 +432,40 @@ def test_job_that_resumes_from_an_earlier_version_saves(client, dataset, tmp_pat
     save_step(dataset, 3)
     client.delete_version(f"{dataset}@3")
     client.delete_version(f"{dataset}@2")
+    save_step(dataset, 4)
+    assert load_steps(client, dataset) == [1, 4]
+
+
+def test_outdated_job_does_not_replace_a_checkpoint_with_a_lower_number(start_cluster, tmp_path):
+    source, backup = tmp_path / "source", tmp_path / "backup"
+    cluster = start_cluster("--source", source, host_count=0)
+    cluster.publish("other", {"key": b"content"})
+    wait_for_index(source)
+    cluster.stop("--only", "meta")
+    shutil.copytree(source, backup)
+    cluster.start()
+    for _ in range(5):  # The restore loses them, so the next range of numbers is lower.
+        cluster.run("recover")
+    writer = CheckpointWriter("model", config=cluster.client_config)
+    dcp.save({"step": 1}, storage_writer=writer)
+    erase_catalog(cluster)
+    shutil.rmtree(source)
+    shutil.copytree(backup, source)
+    cluster.start()
+    cluster.run("recover")
+    save_as_another_job(tidepool.connect(cluster.client_config), "model", tmp_path / "local", 100)
+    assert cluster.list_versions("model")[-1] < writer.published.number
+    with pytest.raises(dcp.CheckpointException, match="neither saved nor loaded"):
+        dcp.save({"step": 2}, storage_writer=writer)
+
+
+def test_job_saves_after_the_deletion_of_its_loaded_checkpoint(client, dataset, tmp_path):
+    for step in (1, 2):
+        save_as_another_job(client, dataset, tmp_path / str(step), step)
+    dcp.load({"step": 0}, storage_reader=CheckpointReader(dataset))
+    save_step(dataset, 3)
+    for number in (3, 2):
+        client.delete_version(f"{dataset}@{number}")
     save_step(dataset, 4)
     assert load_steps(client, dataset) == [1, 4]
 
