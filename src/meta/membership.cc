@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 #include <utility>
 
 #include "base/log.h"
@@ -21,17 +20,8 @@ constexpr Duration kRefreshInterval = 900ms;
 constexpr int kMaxContradictionCount = 8;
 constexpr size_t kMaxCachedUpdateCount = 64;
 constexpr size_t kMaxAddressCount = 256;
-// Keeps a transaction of members with many long addresses below etcd's limit of 1.5 MiB.
-constexpr size_t kMaxTransactionBytes = size_t{1} << 20;
 
 bool IsListed(const Member& member) { return !member.addresses.empty(); }
-
-MemberRecord MakeNextRecord(MemberRecord previous, Member member, uint64_t list_number) {
-  previous.member.is_available = member.is_available;
-  const uint64_t description_number =
-      previous.member == member ? previous.GetDescriptionNumber() : list_number;
-  return {std::move(member), list_number, description_number};
-}
 
 Status ValidateMember(const Member& member) {
   if (!IsListed(member) || member.addresses.size() > kMaxAddressCount) {
@@ -63,52 +53,42 @@ Task<Status> Membership::Refresh() {
 
 Task<Status> Membership::ReadChanges() {
   const Revision initial_revision = head_revision_;
-  for (Revision base_revision = initial_revision;; base_revision = 0) {
-    const Result<CatalogReply> reply = co_await context_.catalog.Execute(
-        {.reads = {{.begin = kMemberHeadKey}, MakePrefixRange(GetMemberKey(), base_revision + 1)}});
-    if (!reply) co_return std::unexpected(reply.error());
-    last_refresh_time_ = context_.runtime.clock().Now();
-    const Revision revision = reply->GetEntry(0).revision;
-    // A concurrent call has applied this list or a newer one.
-    if (head_revision_ != initial_revision && revision <= head_revision_) co_return {};
-    const Result<MemberHead> head = DecodeRecord<MemberHead>(reply->GetEntry(0).value);
-    if (!head) co_return std::unexpected(head.error());
-    // An incremental read does not show deleted keys.
-    if (base_revision != 0 && head->last_removal_number > head_.number) continue;
-    if (Status status = ApplyEntries(*head, reply->reads[1], base_revision == 0); !status)
-      co_return status;
-    if (head_revision_ == 0) min_base_number_ = head->last_removal_number;
-    head_ = *head;
-    updates_.clear();
-    head_revision_ = revision;
-    co_return {};
-  }
+  const Result<MemberChanges> changes =
+      co_await ReadMemberChanges(context_.catalog, head_, head_revision_);
+  if (!changes) co_return std::unexpected(changes.error());
+  last_refresh_time_ = context_.runtime.clock().Now();
+  // A concurrent call has applied this list or a newer one.
+  if (head_revision_ != initial_revision && changes->revision <= head_revision_) co_return {};
+  ApplyChanges(*changes);
+  if (changes->is_whole_list) min_base_number_ = changes->head.last_removal_number;
+  head_ = changes->head;
+  updates_.clear();
+  head_revision_ = changes->revision;
+  co_return {};
 }
 
-Status Membership::ApplyEntries(const MemberHead& head, const std::vector<CatalogEntry>& entries,
-                                bool is_whole_list) {
-  std::set<std::string> names;
-  for (const CatalogEntry& entry : entries) {
-    Result<MemberRecord> record = DecodeRecord<MemberRecord>(entry.value);
-    if (!record) return AddContext(record.error(), entry.key);
-    names.insert(record->member.name);
-    Node& node = nodes_[record->member.name];
-    if (record->list_number == node.listed.list_number) continue;
-    if (record->member.is_available || !IsListed(node.listed.member)) {
+void Membership::ApplyChanges(const MemberChanges& changes) {
+  for (const auto& [name, record] : changes.records) {
+    Node& node = nodes_[name];
+    if (record.list_number == node.listed.list_number) continue;
+    if (!IsListed(record.member)) {
+      node = {.listed = record};
+      continue;
+    }
+    if (record.member.is_available || !IsListed(node.listed.member)) {
       if (IsListed(node.listed.member) && !IsRecent(node.evidence_time)) {
         node.contradiction_count = std::min(node.contradiction_count + 1, kMaxContradictionCount);
       }
       node.evidence_time = observed_time_;
     }
-    if (node.unlisted_report == record->member) node.unlisted_report.reset();
-    node.listed = std::move(*record);
+    if (node.unlisted_report == record.member) node.unlisted_report.reset();
+    node.listed = record;
   }
-  if (!is_whole_list) return {};
+  if (!changes.is_whole_list) return;
   for (auto& [name, node] : nodes_) {
-    if (IsListed(node.listed.member) && !names.contains(name))
-      node = {.listed = {{.name = name}, head.number}};
+    if (IsListed(node.listed.member) && !changes.records.contains(name))
+      node = {.listed = {{.name = name}, changes.head.number}};
   }
-  return {};
 }
 
 Task<> Membership::MaintainList() {
@@ -150,34 +130,20 @@ std::optional<Member> Membership::GetChange(const Node& node) const {
 }
 
 Task<Result<bool>> Membership::WriteChanges() {
-  MemberHead head = head_;
-  ++head.number;
-  CatalogTransaction transaction{.conditions = {{kMemberHeadKey, head_revision_}}};
-  size_t byte_count = 0;
-  size_t change_count = 0;
-  bool is_full = false;
-  for (const auto& [name, node] : nodes_) {
-    std::optional<Member> member = GetChange(node);
-    if (!member) continue;
-    if (IsListed(*member)) {
-      transaction.puts.push_back(
-          {GetMemberKey(name),
-           EncodeRecord(MakeNextRecord(node.listed, std::move(*member), head.number))});
-      byte_count += transaction.puts.back().value.size();
-    } else {
-      transaction.deletes.push_back({.begin = GetMemberKey(name)});
-      head.last_removal_number = head.number;
-    }
-    is_full = ++change_count == kMaxKeysPerTransaction || byte_count > kMaxTransactionBytes;
-    if (is_full) break;
+  MemberTransactionBuilder builder(head_, head_revision_);
+  for (const Node& node : nodes_ | std::views::values) {
+    if (std::optional<Member> member = GetChange(node))
+      builder.AddChange(node.listed, std::move(*member));
+    if (builder.IsFull()) break;
   }
-  if (change_count == 0) co_return false;
-  transaction.puts.push_back({kMemberHeadKey, EncodeRecord(head)});
-  const Result<CatalogReply> reply = co_await context_.catalog.Execute(std::move(transaction));
+  if (builder.change_count() == 0) co_return false;
+  const Result<CatalogReply> reply = co_await context_.catalog.Execute(builder.Finish());
   if (!reply) co_return std::unexpected(reply.error());
-  if (reply->succeeded)
-    LogInfo("member list changed", {{"number", head.number}, {"change_count", change_count}});
-  const bool has_more = !reply->succeeded || is_full;
+  if (reply->succeeded) {
+    LogInfo("member list changed",
+            {{"number", builder.list_number()}, {"change_count", builder.change_count()}});
+  }
+  const bool has_more = !reply->succeeded || builder.IsFull();
   co_return (co_await ReadChanges()).transform([&] { return has_more; });
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "control/control_generated.h"
+#include "meta/membership_log.h"
 #include "meta/name_claims.h"
 #include "meta/service_context.h"
 
@@ -65,8 +66,7 @@ class Membership {
   };
 
   Task<Status> ReadChanges();
-  Status ApplyEntries(const MemberHead& head, const std::vector<CatalogEntry>& entries,
-                      bool is_whole_list);
+  void ApplyChanges(const MemberChanges& changes);
   // Returns the member as it should be listed, or nothing if it is listed correctly.
   [[nodiscard]] std::optional<Member> GetChange(const Node& node) const;
   // Writes one transaction, and returns whether changes may remain.
