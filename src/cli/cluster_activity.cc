@@ -7,6 +7,7 @@
 #include "base/serialization.h"
 #include "base/units.h"
 #include "cli/output.h"
+#include "control/protocol.h"
 #include "read/activity.h"
 #include "read/activity_generated.h"
 
@@ -25,12 +26,13 @@ class ActivityMerger {
  public:
   explicit ActivityMerger(ClusterActivity& cluster) : cluster_(cluster) {}
 
-  // Returns whether the report contains a read.
-  bool AddReport(const std::string& host, const std::string& report, Duration age) {
+  // Returns whether the report contains a read. It stays current for `extra_interval` longer.
+  bool AddReport(const std::string& host, const std::string& report, Duration age,
+                 Duration extra_interval = {}) {
     const auto activity = Deserialize<wire::ActivityT>(AsBytes(report));
     if (!activity) return false;
     for (const auto& stall : activity->stalls) AddStall(host, *stall, age);
-    if (age <= kMaxCurrentReportAge) {
+    if (age <= kMaxCurrentReportAge + extra_interval) {
       cluster_.source_queue_length += activity->source_queue_length;
       cluster_.source_queue_age =
           std::max(cluster_.source_queue_age, Duration(activity->source_queue_age_ns));
@@ -155,9 +157,12 @@ Duration ClusterActivity::EstimateLatency(double quantile) const {
 ClusterActivity SummarizeActivity(const ClusterStatus& status) {
   ClusterActivity cluster;
   ActivityMerger merger(cluster);
+  const Duration extra_interval =
+      ComputeHeartbeatInterval(status.nodes.size()) - kHeartbeatInterval;
   for (const NodeInfo& node : status.nodes) {
-    if (node.is_alive && node.heartbeat_age && *node.heartbeat_age <= kMaxHeartbeatAge) {
-      merger.AddReport(node.name, node.activity, *node.heartbeat_age);
+    if (node.is_alive && node.heartbeat_age &&
+        *node.heartbeat_age <= kMaxHeartbeatAge + extra_interval) {
+      merger.AddReport(node.name, node.activity, *node.heartbeat_age, extra_interval);
     } else {
       cluster.silent_nodes.insert(node.name);
     }

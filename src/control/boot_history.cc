@@ -3,17 +3,17 @@
 #include <utility>
 
 #include "base/log.h"
-#include "control/protocol.h"
 
 namespace tidepool {
 namespace {
 
 constexpr size_t kMaxBootCount = 8;
-constexpr Duration kMaxReplyGap = 4 * kHeartbeatInterval;
+// These three are in heartbeat intervals.
+constexpr int kMaxReplyGap = 4;
 // Covers another node's reconnection, and the heartbeats that show a shared name.
-constexpr Duration kRebootConfirmationDelay = 10 * kHeartbeatInterval;
+constexpr int kRebootConfirmationDelay = 10;
 // Delayed heartbeats of an ended boot make the name shared for `absence_timeout`.
-constexpr Duration kCopyConfirmationDelay = 15 * kHeartbeatInterval;
+constexpr int kCopyConfirmationDelay = 15;
 
 }  // namespace
 
@@ -33,16 +33,17 @@ void BootHistory::ImportHistory(const wire::HostPinsT& saved) {
     ForgetEarlierBoots();
 }
 
-bool BootHistory::RecordHeartbeatReply(TimePoint time, bool is_name_shared) {
+bool BootHistory::RecordHeartbeatReply(TimePoint time, bool is_name_shared, Duration interval) {
   if (is_decided_) return false;
-  if (std::exchange(last_reply_time_, time) < time - kMaxReplyGap || is_name_shared)
+  const TimePoint gap_start = time - (kMaxReplyGap * interval);
+  if (std::exchange(last_reply_time_, time) < gap_start || is_name_shared)
     exclusive_start_time_ = time;
   if (is_name_shared) {
-    if (std::exchange(last_conflict_time_, time) < time - kMaxReplyGap) conflict_start_time_ = time;
-    if (time - conflict_start_time_ >= kCopyConfirmationDelay) ForgetEarlierBoots();
+    if (std::exchange(last_conflict_time_, time) < gap_start) conflict_start_time_ = time;
+    if (time - conflict_start_time_ >= kCopyConfirmationDelay * interval) ForgetEarlierBoots();
     return false;
   }
-  is_decided_ = time - exclusive_start_time_ >= kRebootConfirmationDelay;
+  is_decided_ = time - exclusive_start_time_ >= kRebootConfirmationDelay * interval;
   return is_decided_;
 }
 

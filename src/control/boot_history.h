@@ -22,7 +22,8 @@ class BootHistory {
   [[nodiscard]] const wire::HostPinsT& ExportHistory() const { return history_; }
 
   // Returns true once, when the replies show that the earlier boots of boot_ids() have ended.
-  bool RecordHeartbeatReply(TimePoint time, bool is_name_shared);
+  // `interval` is the time between heartbeats.
+  bool RecordHeartbeatReply(TimePoint time, bool is_name_shared, Duration interval);
 
   // The current boot is the last.
   [[nodiscard]] const std::vector<std::string>& boot_ids() const { return history_.boot_ids; }

@@ -17,15 +17,22 @@ class BootHistoryTest : public testing::Test {
   bool RecordReplies(int reply_count, bool is_name_shared = false) {
     bool has_ended = false;
     for (int index = 0; index < reply_count; ++index) {
-      time += kHeartbeatInterval;
-      has_ended |= history.RecordHeartbeatReply(time, is_name_shared);
+      time += interval;
+      has_ended |= history.RecordHeartbeatReply(time, is_name_shared, interval);
     }
     return has_ended;
   }
 
   BootHistory history{"host", "machine", "current"};
   TimePoint time;
+  Duration interval = kHeartbeatInterval;
 };
+
+TEST_F(BootHistoryTest, ConfirmationScalesWithTheHeartbeatInterval) {
+  interval = kMaxHeartbeatInterval;
+  EXPECT_FALSE(RecordReplies(10));
+  EXPECT_TRUE(RecordReplies(1));
+}
 
 TEST_F(BootHistoryTest, EarlierBootEndsAfterTenHeartbeatIntervals) {
   EXPECT_FALSE(RecordReplies(10));

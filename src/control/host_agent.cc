@@ -110,8 +110,8 @@ class HostAgentImpl final : public HostAgent {
   void HandleHeartbeatReply(const wire::HeartbeatReplyT& reply, bool has_new_grants) {
     if (has_new_grants) ++grants_change_count_;
     const size_t boot_count = boot_history_.boot_ids().size();
-    const bool has_rebooted =
-        boot_history_.RecordHeartbeatReply(clock_.Now(), reply.is_name_shared);
+    const bool has_rebooted = boot_history_.RecordHeartbeatReply(clock_.Now(), reply.is_name_shared,
+                                                                 membership_.heartbeat_interval());
     if (has_rebooted) pins_.set_boot_ids(boot_history_.boot_ids());
     if (boot_history_.boot_ids().size() != boot_count) boot_file_.StartSave();
     if (reply.round_id != pins_.round_id() || has_new_grants || has_rebooted)

@@ -5,22 +5,21 @@
 #include <utility>
 
 #include "base/log.h"
-#include "control/protocol.h"
 
 namespace tidepool {
 namespace {
 
-constexpr Duration kHeartbeatTimeout = 3 * kHeartbeatInterval;
+constexpr Duration kHeartbeatTimeoutMargin = 2s;  // Added to the interval.
 constexpr Duration kMinHeartbeatInterval = 100ms;
 constexpr Duration kHeartbeatRetryDelay = 250ms;
 constexpr Duration kHeartbeatRetryDelayPerMember = 1ms;
 constexpr Duration kMaxHeartbeatRetryDelay = 2s;
-constexpr Duration kMemberFetchTimeout = 10s;
+constexpr int kFetchTimeoutIntervalCount = 10;
 constexpr Duration kSaveDelayPerMember = 1ms;
 // A list that no metadata node reaches for this long was lost in a rollback of the catalog.
-constexpr Duration kListRollbackTimeout = 10s;
+constexpr int kListRollbackIntervalCount = 10;
 constexpr Duration kLeaveTimeout = 2s;
-constexpr Duration kSilenceBeforeReconnect = 10s;
+constexpr Duration kSilenceBeforeReconnect = 9s;  // Added to the interval.
 
 }  // namespace
 
@@ -92,7 +91,8 @@ Task<> MemberSession::SendHeartbeats(Address address) {
       LogWarning("heartbeat failed", {{"address", address}, {"error", result.error().message}});
     }
     if (!result && result.error().code == ErrorCode::kDeadlineExceeded &&
-        rpc_.GetProgress(address).last_receive_time < clock_.Now() - kSilenceBeforeReconnect) {
+        rpc_.GetProgress(address).last_receive_time <
+            clock_.Now() - interval_ - kSilenceBeforeReconnect) {
       rpc_.Disconnect(address);
     }
     list_number = result.value_or(0);
@@ -116,15 +116,19 @@ Task<Result<uint64_t>> MemberSession::SendHeartbeat(const Address& address, uint
                              .metrics_address = options_.metrics_address,
                              .member_list_number = list_number,
                              .session_id = session_id_,
-                             .start_time_ms = start_time_ms_};
+                             .start_time_ms = start_time_ms_,
+                             .interval_ms = static_cast<uint32_t>(interval_ / 1ms)};
   if (options_.get_source_error) heartbeat.source_error = options_.get_source_error();
   heartbeat.is_certificate_expired = clock_.GetWallTime() > options_.certificate_expiration_time;
   heartbeat.needs_source_identity =
       options_.needs_source_identity && options_.needs_source_identity();
   if (options_.get_activity) heartbeat.activity = options_.get_activity();
-  const auto reply = DecodeReply<wire::HeartbeatReplyT>(co_await rpc_.CallUnary(
-      address, kHeartbeat.GetId(), {.header = Serialize(heartbeat)}, kHeartbeatTimeout));
+  const auto reply = DecodeReply<wire::HeartbeatReplyT>(
+      co_await rpc_.CallUnary(address, kHeartbeat.GetId(), {.header = Serialize(heartbeat)},
+                              interval_ + kHeartbeatTimeoutMargin));
   if (!reply) co_return std::unexpected(reply.error());
+  interval_ =
+      std::clamp<Duration>(reply->interval_ms * 1ms, kHeartbeatInterval, kMaxHeartbeatInterval);
   const bool had_error = heartbeat_errors_.erase(address) != 0;
   if (!reply->name_conflict.empty()) {
     if (!had_error) LogError("node name conflict", {{"error", reply->name_conflict}});
@@ -135,7 +139,7 @@ Task<Result<uint64_t>> MemberSession::SendHeartbeat(const Address& address, uint
   if (heartbeat.needs_source_identity && !reply->source_identity.empty())
     options_.on_source_identity(reply->source_identity);
   if (reply->member_list_number >= members_.list()->number) list_confirmation_time_ = clock_.Now();
-  if (clock_.Now() - list_confirmation_time_ > kListRollbackTimeout) {
+  if (clock_.Now() - list_confirmation_time_ > kListRollbackIntervalCount * interval_) {
     members_.Invalidate();
     has_fetched_members_ = false;
   }
@@ -148,9 +152,9 @@ Task<Result<uint64_t>> MemberSession::SendHeartbeat(const Address& address, uint
 }
 
 Task<> MemberSession::FetchMembers(Address address) {
-  auto update = DecodeReply<wire::MemberUpdateT>(
-      co_await rpc_.CallUnary(address, kGetMembers.GetId(),
-                              {.header = Serialize(members_.MakeRequest())}, kMemberFetchTimeout));
+  auto update = DecodeReply<wire::MemberUpdateT>(co_await rpc_.CallUnary(
+      address, kGetMembers.GetId(), {.header = Serialize(members_.MakeRequest())},
+      kFetchTimeoutIntervalCount * interval_));
   if (!update) {
     if (!std::exchange(fetch_error_, update.error()))
       LogWarning("cannot fetch the member list",

@@ -7,6 +7,7 @@
 
 #include "control/host_agent.h"
 #include "control/member_cache.h"
+#include "control/protocol.h"
 #include "control/state_file.h"
 
 namespace tidepool {
@@ -29,6 +30,7 @@ class MemberSession {
 
   MemberCache& cache() { return members_; }
   [[nodiscard]] const MemberListPtr& list() const { return members_.list(); }
+  [[nodiscard]] Duration heartbeat_interval() const { return interval_; }
   // Notified by each reply to a request for the list.
   Signal& members_fetched() { return members_fetched_; }
 
@@ -52,7 +54,8 @@ class MemberSession {
   int64_t start_time_ms_;
   // The error of the last heartbeat at each metadata node. A name conflict is kAlreadyExists.
   std::map<Address, Error> heartbeat_errors_;
-  std::optional<Error> fetch_error_;  // Of the last request for the list.
+  std::optional<Error> fetch_error_;        // Of the last request for the list.
+  Duration interval_ = kHeartbeatInterval;  // Of the last heartbeat reply.
   MemberCache members_;
   TimePoint list_confirmation_time_;  // When a metadata node last had a list at least as new.
   bool has_fetched_members_ = false;

@@ -1,5 +1,6 @@
 #include "control/protocol.h"
 
+#include <algorithm>
 #include <charconv>
 #include <format>
 
@@ -10,8 +11,14 @@ namespace tidepool {
 namespace {
 
 constexpr std::string_view kProcessPinPrefix = "process-";
+constexpr int64_t kMaxHeartbeatsPerSecond = 2048;
 
 }  // namespace
+
+Duration ComputeHeartbeatInterval(size_t member_count) {
+  return std::clamp<Duration>(1000ms * static_cast<int64_t>(member_count) / kMaxHeartbeatsPerSecond,
+                              kHeartbeatInterval, kMaxHeartbeatInterval);
+}
 
 void RegisterControlPing(RpcServer& server) {
   RegisterControlMethod(

@@ -17,7 +17,7 @@
 
 namespace tidepool {
 
-// The interval of a small cluster. HeartbeatReply::interval_ms has that of a large one.
+// The interval of a small cluster. See ComputeHeartbeatInterval.
 inline constexpr Duration kHeartbeatInterval = 1s;
 inline constexpr Duration kMaxHeartbeatInterval = 16s;
 inline constexpr Duration kDirectPinSynchronizationInterval = 5s;
@@ -150,6 +150,10 @@ void RegisterControlMethod(RpcServer& server, ControlMethod<Request, Reply> meth
         }
       });
 }
+
+// Grows with `member_count`, so that a metadata node receives about 2,048 heartbeats a second at
+// most. See journal/large-member-lists.md.
+Duration ComputeHeartbeatInterval(size_t member_count);
 
 void RegisterControlPing(RpcServer& server);
 

@@ -172,19 +172,22 @@ Task<Result<wire::HeartbeatReplyT>> EpochServices::HandleHeartbeat(wire::Heartbe
       .id = heartbeat.session_id, .host = member->name, .boot_id = heartbeat.boot_id};
   const bool sends_identity = heartbeat.needs_source_identity && context.stamps.last_check();
   const uint64_t known_number = heartbeat.member_list_number;
+  const Duration max_interval = heartbeat.interval_ms * 1ms;
   const Result<bool> has_name = membership.RecordHeartbeat(*member, std::move(heartbeat));
   if (!has_name) co_return std::unexpected(has_name.error());
   const std::string name_conflict = membership.DescribeNameConflict(member->name);
   if (*has_name && member->role == NodeRole::kHost && ValidateLabel("session id", session.id))
     sessions.ActivateInBackground(std::move(session));
-  const uint64_t list_number = co_await membership.WaitForChange(known_number);
+  const uint64_t list_number =
+      co_await membership.DelayHeartbeatReply(member->name, known_number, max_interval);
   co_return wire::HeartbeatReplyT{
       .round_id = context.round_id(),
       .member_list_number = list_number,
       .name_conflict = *has_name ? "" : name_conflict,
       .source_identity = sends_identity ? SerializeSourceIdentity(context.stamps.identity()) : "",
       .grants_hash = grants_hash,
-      .is_name_shared = !name_conflict.empty()};
+      .is_name_shared = !name_conflict.empty(),
+      .interval_ms = static_cast<uint32_t>(membership.heartbeat_interval() / 1ms)};
 }
 
 Task<Result<wire::ClusterDescriptionT>> EpochServices::DescribeCluster(

@@ -6,7 +6,6 @@
 
 #include "base/log.h"
 #include "control/member_cache.h"
-#include "control/protocol.h"
 
 namespace tidepool {
 namespace {
@@ -93,20 +92,40 @@ void Membership::ApplyChanges(const MemberChanges& changes) {
 
 Task<> Membership::MaintainList() {
   Clock& clock = context_.runtime.clock();
-  while (true) {
+  UpdateHeartbeatInterval({});
+  for (uint64_t round_id = context_.round_id();;) {
     const TimePoint start = clock.Now();
     // Other metadata nodes get the same heartbeats, so a conflict usually reveals their writes.
     bool has_more = true;
     if (start - last_refresh_time_ >= kRefreshInterval) has_more = (co_await Refresh()).has_value();
     while (has_more) has_more = (co_await WriteChanges()).value_or(false);
     if (std::exchange(announced_number_, head_.number) != head_.number) list_changed_.NotifyAll();
+    // Collection waits for each node's report in a new pin round.
+    if (std::exchange(round_id, context_.round_id()) != context_.round_id() ||
+        context_.catalog.ended().is_set()) {
+      round_ended_.NotifyAll();
+    }
     std::erase_if(heartbeat_times_by_boot_id_,
                   [&](const auto& entry) { return !IsRecent(entry.second); });
     const Duration interval = std::clamp<Duration>(kUpdateIntervalPerMember * nodes_.size(),
                                                    kMinUpdateInterval, kMaxUpdateInterval);
     co_await clock.Sleep(interval);
-    observed_time_ += std::min(clock.Now() - start, 2 * interval);
+    const Duration elapsed_time = std::min(clock.Now() - start, 2 * interval);
+    observed_time_ += elapsed_time;
+    UpdateHeartbeatInterval(elapsed_time);
   }
+}
+
+// It decreases slowly, so that the absence timeout covers the replies that are still delayed.
+void Membership::UpdateHeartbeatInterval(Duration elapsed_time) {
+  const size_t member_count = std::ranges::count_if(
+      nodes_ | std::views::values, [](const Node& node) { return IsListed(node.listed.member); });
+  heartbeat_interval_ =
+      std::max(ComputeHeartbeatInterval(member_count), heartbeat_interval_ - (elapsed_time / 4));
+}
+
+Duration Membership::GetAbsenceTimeout() const {
+  return context_.config.absence_timeout + (2 * (heartbeat_interval_ - kHeartbeatInterval));
 }
 
 std::optional<Member> Membership::GetChange(const Node& node) const {
@@ -116,8 +135,7 @@ std::optional<Member> Membership::GetChange(const Node& node) const {
   // Measured to the latest heartbeat of any node: a metadata node that receives none is more
   // likely to be partitioned itself, and changes nothing.
   const Duration silence = last_heartbeat_time_ - node.evidence_time;
-  const Duration absence_timeout =
-      context_.config.absence_timeout * (1 << node.contradiction_count);
+  const Duration absence_timeout = GetAbsenceTimeout() * (1 << node.contradiction_count);
   if (silence <= absence_timeout) return std::nullopt;
   if (member.is_available) {
     Member absent = member;
@@ -157,7 +175,7 @@ Result<bool> Membership::RecordHeartbeat(const Member& member, wire::HeartbeatT 
       known != nodes_.end() && IsListed(member) && member == known->second.listed.member;
   if (Status valid = is_unchanged ? Status() : ValidateMember(member); !valid)
     return std::unexpected(valid.error());
-  if (observed_time_ - last_heartbeat_time_ > 2 * kHeartbeatInterval) {
+  if (observed_time_ - last_heartbeat_time_ > heartbeat_interval_ + kHeartbeatInterval) {
     // A partition of this metadata node has ended, and the other nodes need time to reconnect.
     for (Node& node : nodes_ | std::views::values) node.evidence_time = observed_time_;
   }
@@ -165,7 +183,7 @@ Result<bool> Membership::RecordHeartbeat(const Member& member, wire::HeartbeatT 
   heartbeat_times_by_boot_id_[heartbeat.boot_id] = last_heartbeat_time_ = observed_time_;
   if (!node.claims.RecordHeartbeat(
           {heartbeat.start_time_ms, member.addresses.front(), !member.is_available}, observed_time_,
-          observed_time_ - context_.config.absence_timeout)) {
+          observed_time_ - GetAbsenceTimeout())) {
     return false;
   }
   node.unlisted_report = is_unchanged ? std::nullopt : std::optional(member);
@@ -175,10 +193,20 @@ Result<bool> Membership::RecordHeartbeat(const Member& member, wire::HeartbeatT 
   return true;
 }
 
-Task<uint64_t> Membership::WaitForChange(uint64_t number) {
+Task<uint64_t> Membership::DelayHeartbeatReply(const std::string& name, uint64_t number,
+                                               Duration max_interval) {
   Clock& clock = context_.runtime.clock();
-  if (number == announced_number_)
-    co_await WaitUntil(clock, clock.Now() + kHeartbeatInterval, list_changed_);
+  const Duration interval = std::clamp(max_interval, kHeartbeatInterval, heartbeat_interval_);
+  const Node& node = nodes_.at(name);
+  if (interval == kHeartbeatInterval || node.unlisted_report || node.listed.list_number > number) {
+    if (number == announced_number_)
+      co_await WaitUntil(clock, clock.Now() + kHeartbeatInterval, list_changed_);
+  } else {
+    // Jitter spreads the members that have connected at the same time.
+    std::uniform_int_distribution<Duration::rep> jitter(0, interval.count() / 8);
+    co_await WaitUntil(clock, clock.Now() + interval - Duration(jitter(context_.runtime.random())),
+                       round_ended_);
+  }
   co_return announced_number_;
 }
 
@@ -269,7 +297,7 @@ size_t Membership::CountMembers(bool is_available) const {
 }
 
 bool Membership::IsRecent(Duration time) const {
-  return observed_time_ - time <= context_.config.absence_timeout;
+  return observed_time_ - time <= GetAbsenceTimeout();
 }
 
 }  // namespace tidepool

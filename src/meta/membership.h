@@ -6,7 +6,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "control/control_generated.h"
+#include "control/protocol.h"
 #include "meta/membership_log.h"
 #include "meta/name_claims.h"
 #include "meta/service_context.h"
@@ -34,8 +34,12 @@ class Membership {
   [[nodiscard]] std::string DescribeNameConflict(const std::string& name) const {
     return nodes_.at(name).claims.DescribeConflict();
   }
-  // Returns the list's number once it differs from `number`, or after one heartbeat interval.
-  Task<uint64_t> WaitForChange(uint64_t number);
+  // Delays the reply to a heartbeat of the member `name`, which has the list `number`, for one
+  // interval of at most `max_interval`. Returns the list's number. A change of the list ends the
+  // delay only in a small cluster, and for the changed member.
+  Task<uint64_t> DelayHeartbeatReply(const std::string& name, uint64_t number,
+                                     Duration max_interval);
+  [[nodiscard]] Duration heartbeat_interval() const { return heartbeat_interval_; }
 
   // Returns a wire::MemberUpdate. Hosts that have the same list share one buffer.
   Buffer GetSerializedUpdate(const wire::MemberRequestT& request);
@@ -73,6 +77,9 @@ class Membership {
   Task<Result<bool>> WriteChanges();
   [[nodiscard]] wire::MemberUpdateT MakeUpdate(uint64_t base_number, bool is_compact) const;
   [[nodiscard]] wire::NodeStatusT GetNodeStatus(const Node& node, bool is_compact) const;
+  void UpdateHeartbeatInterval(Duration elapsed_time);
+  // Returns `absence_timeout` plus twice the time by which the interval exceeds its minimum.
+  [[nodiscard]] Duration GetAbsenceTimeout() const;
   [[nodiscard]] bool IsRecent(Duration time) const;
 
   ServiceContext& context_;
@@ -87,7 +94,9 @@ class Membership {
   // Elapsed time without the pauses of this process, during which it receives no heartbeats.
   Duration observed_time_{};
   Duration last_heartbeat_time_{};
+  Duration heartbeat_interval_ = kHeartbeatInterval;
   Signal list_changed_;
+  Signal round_ended_;  // Also notified by the end of the epoch.
 };
 
 }  // namespace tidepool

@@ -221,6 +221,59 @@ TEST_F(LargeMembershipTest, OnlyCallersOfAnEarlierReleaseReceiveEveryAddress) {
   }
 }
 
+TEST_F(LargeMembershipTest, HeartbeatRateIsBoundedAndOnlySilentMembersExpire) {
+  AddMembers(8190);
+  simulator.RunFor(10s);
+  const uint64_t number = observer.agent->GetMembers()->number;
+  reply_count = 0;
+  other.StopNode();
+  simulator.RunFor(6s);
+  EXPECT_EQ(observer.agent->GetMembers()->number, number);
+  // The interval is 4 s and the absence timeout 11 s. The change causes no further heartbeats.
+  simulator.RunFor(14s);
+  EXPECT_THAT(DescribeMembers(), testing::Contains(testing::StartsWith("(")).Times(1));
+  EXPECT_EQ(observer.agent->GetMembers()->number, number + 1);
+  EXPECT_LT(reply_count, 20 * 2300 * addresses.size());
+  EXPECT_EQ(failure_count, 0);
+
+  StartNode(other);
+  const TimePoint start = process.clock().Now();
+  Run(other.agent->WaitUntilJoined());
+  EXPECT_LT(process.clock().Now() - start, 2500ms);
+}
+
+TEST_F(LargeMembershipTest, MembersOfAnEarlierReleaseKeepTheirInterval) {
+  AddMembers(8000);
+  AddMembers(10, /*is_compact=*/false);
+  simulator.RunFor(10s);
+  EXPECT_EQ(failure_count, 0);
+}
+
+TEST_F(LargeMembershipTest, RemovalOfMostMembersLeavesTheOthersAvailable) {
+  config.member_timeout = 1s;
+  StartMeta(0);
+  StartMeta(1);
+  AddMembers(8000);
+  simulator.RunFor(5s);
+  member_tasks.resize(100);
+  const Revision revision = etcd.data.revision;
+  simulator.RunFor(1min);
+  EXPECT_EQ(CountMembers(observer), 102);
+  for (size_t index = 0; index < 100; ++index)
+    EXPECT_LE(etcd.data.entries.at(GetMemberKey(MakeMember(index).name)).revision, revision);
+}
+
+TEST_F(LargeMembershipTest, NewPinRoundEndsTheDelayOfHeartbeatReplies) {
+  AddMembers(16'382);
+  simulator.RunFor(2s);
+  etcd.Restart(etcd.data);
+  EXPECT_THAT(Require(client.GetClusterStatus()).awaited_hosts, ElementsAre("a", "b"));
+  reply_count = 0;
+  simulator.RunFor(3s);
+  EXPECT_GE(reply_count, member_tasks.size());
+  EXPECT_THAT(Require(client.GetClusterStatus()).awaited_hosts, testing::IsEmpty());
+}
+
 TEST(MemberCacheTest, UpdateOfADifferentListLeadsToARequestForTheWholeList) {
   MemberCache cache;
   const Member member{.name = "a", .addresses = {"a:7000"}};
