@@ -216,24 +216,17 @@ Buffer Membership::GetSerializedUpdate(const wire::MemberRequestT& request) {
   const uint64_t base_number = has_base ? std::min(request.number, head_.number) : 0;
   if (updates_.size() > kMaxCachedUpdateCount) updates_.clear();
   Buffer& update = updates_[{base_number, request.is_compact}];
-  if (update.empty()) update = Serialize(MakeUpdate(base_number, request.is_compact));
+  if (update.empty()) update = SerializeUpdate(base_number, request.is_compact);
   return update;
 }
 
-wire::MemberUpdateT Membership::MakeUpdate(uint64_t base_number, bool is_compact) const {
-  wire::MemberUpdateT update{.cluster_id = context_.epoch().cluster_id,
-                             .number = head_.number,
-                             .base_number = base_number};
+Buffer Membership::SerializeUpdate(uint64_t base_number, bool is_compact) const {
+  MemberUpdateBuilder builder(context_.epoch().cluster_id, head_.number, base_number, is_compact);
   for (const Node& node : nodes_ | std::views::values) {
-    const Member& member = node.listed.member;
-    const bool is_changed = node.listed.GetDescriptionNumber() > base_number;
-    if (IsListed(member)) {
-      AppendMember(update, member, is_changed, is_compact);
-    } else if (is_changed && base_number != 0) {
-      update.members.push_back(EncodeMember(member));
-    }
+    const MemberRecord& record = node.listed;
+    builder.AddMember(record.member, {record.list_number, record.GetDescriptionNumber()});
   }
-  return update;
+  return builder.Finish();
 }
 
 std::vector<wire::NodeStatusT> Membership::GetNodeStatuses(bool is_compact) const {

@@ -75,7 +75,7 @@ class Membership {
   [[nodiscard]] std::optional<Member> GetChange(const Node& node) const;
   // Writes one transaction, and returns whether changes may remain.
   Task<Result<bool>> WriteChanges();
-  [[nodiscard]] wire::MemberUpdateT MakeUpdate(uint64_t base_number, bool is_compact) const;
+  [[nodiscard]] Buffer SerializeUpdate(uint64_t base_number, bool is_compact) const;
   [[nodiscard]] wire::NodeStatusT GetNodeStatus(const Node& node, bool is_compact) const;
   void UpdateHeartbeatInterval(Duration elapsed_time);
   // Returns `absence_timeout` plus twice the time by which the interval exceeds its minimum.

@@ -274,12 +274,68 @@ TEST_F(LargeMembershipTest, NewPinRoundEndsTheDelayOfHeartbeatReplies) {
   EXPECT_THAT(Require(client.GetClusterStatus()).awaited_hosts, testing::IsEmpty());
 }
 
+TEST_F(LargeMembershipTest, ChangeCostsNodesAndClientsOnlyItsOwnSize) {
+  AddMembers(2000);
+  RpcClient rpc(observer.process, {});
+  MemberCache client_cache;
+  const auto fetch_update = [&](RpcClient& caller, const Address& address,
+                                wire::MemberRequestT request) {
+    return Run(caller.CallUnary(address, kGetMembers.GetId(), {Serialize(request)}, 1s));
+  };
+  const auto check_change = [&] {
+    const wire::MemberRequestT request = client_cache.MakeRequest();
+    const Result<Message> node_reply = fetch_update(connections.back(), addresses[0], request);
+    const Result<Message> client_reply = fetch_update(rpc, "unix:/node", request);
+    EXPECT_TRUE(client_cache.ApplyUpdate(*DecodeReply<wire::MemberUpdateT>(client_reply)));
+    EXPECT_EQ(client_cache.list()->members, observer.agent->GetMembers()->members);
+    return std::max(node_reply->size(), client_reply->size());
+  };
+  EXPECT_GT(check_change(), 100'000);
+  AddHost("c");
+  simulator.RunFor(3s);
+  EXPECT_LT(check_change(), 240);
+  // A bitmap with the last member has 251 bytes.
+  member_tasks.pop_back();
+  simulator.RunFor(10s);
+  EXPECT_LT(check_change(), 260);
+  EXPECT_FALSE(client_cache.list()->members.back().is_available);
+}
+
+TEST(MemberCacheTest, ServesTheChangesOfSeveralUpdatesIncludingRemovals) {
+  const auto encode_member = [](const std::string& name) {
+    return EncodeMember({.name = name, .addresses = {name + ":7000"}});
+  };
+  MemberCache node;
+  MemberCache client;
+  const auto refresh_client = [&] {
+    auto update =
+        *Deserialize<wire::MemberUpdateT>(node.GetSerializedUpdate(client.MakeRequest()).span());
+    client.ApplyUpdate(update);
+    EXPECT_EQ(client.list()->members, node.list()->members);
+    return update.members.size();
+  };
+  const auto update_node = [&](std::vector<wire::MemberT> members) {
+    const uint64_t number = node.list()->number;
+    EXPECT_TRUE(node.ApplyUpdate({.cluster_id = "cluster",
+                                  .number = number + 1,
+                                  .base_number = number,
+                                  .members = std::move(members)}));
+  };
+  update_node({encode_member("a"), encode_member("b"), encode_member("c"), encode_member("d")});
+  EXPECT_EQ(refresh_client(), 4);
+  update_node({wire::MemberT{.name = "b"}});
+  update_node({encode_member("e")});
+  EXPECT_EQ(refresh_client(), 2);
+  update_node({encode_member("b")});
+  EXPECT_EQ(refresh_client(), 1);
+  EXPECT_EQ(refresh_client(), 0);
+}
+
 TEST(MemberCacheTest, UpdateOfADifferentListLeadsToARequestForTheWholeList) {
   MemberCache cache;
   const Member member{.name = "a", .addresses = {"a:7000"}};
-  wire::MemberUpdateT update{.cluster_id = "cluster", .number = 1};
-  AppendMember(update, member, /*is_changed=*/true);
-  ASSERT_TRUE(cache.ApplyUpdate(update));
+  ASSERT_TRUE(
+      cache.ApplyUpdate({.cluster_id = "cluster", .number = 1, .members = {EncodeMember(member)}}));
   EXPECT_FALSE(cache.ApplyUpdate(
       {.cluster_id = "cluster", .number = 2, .base_number = 1, .member_count = 2}));
   EXPECT_THAT(cache.list()->members, ElementsAre(member));
