@@ -137,7 +137,7 @@ class HeartbeatHost {
   Task<> SynchronizePins() {
     while (true) {
       std::ignore = co_await pins_.Synchronize();
-      co_await runtime_.clock().Sleep(10s);
+      co_await runtime_.clock().Sleep(ComputePinSynchronizationInterval(interval_));
     }
   }
 

@@ -18,7 +18,8 @@ namespace {
 // Shorter than a client's retry timeout, which continues with the metadata service directly.
 constexpr Duration kRetryTimeout = 10s;
 constexpr Duration kLivenessInterval = 500ms;
-constexpr Duration kPinSynchronizationInterval = 10s;
+constexpr Duration kMinPinSynchronizationInterval = 10s;
+constexpr int kHeartbeatsPerPinSynchronization = 4;
 constexpr Duration kSaveTimeout = 1s;
 
 std::string DescribeMachine(const HostAgentOptions& options) {
@@ -322,7 +323,9 @@ class HostAgentImpl final : public HostAgent {
         pin_file_.StartSave();
       }
       if (grants_change_count != grants_change_count_) continue;
-      const Duration delay = direct_groups ? kPinSynchronizationInterval : kHeartbeatInterval;
+      const Duration delay =
+          direct_groups ? ComputePinSynchronizationInterval(membership_.heartbeat_interval())
+                        : kHeartbeatInterval;
       co_await WaitUntil(clock_, clock_.Now() + delay, round_changed_);
     }
   }
@@ -352,6 +355,11 @@ class HostAgentImpl final : public HostAgent {
 };
 
 }  // namespace
+
+Duration ComputePinSynchronizationInterval(Duration heartbeat_interval) {
+  return std::max(kMinPinSynchronizationInterval,
+                  kHeartbeatsPerPinSynchronization * heartbeat_interval);
+}
 
 Task<Result<std::unique_ptr<HostAgent>>> HostAgent::Start(Runtime& runtime, RpcClient& rpc,
                                                           HostAgentOptions options) {

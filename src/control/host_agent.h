@@ -33,6 +33,10 @@ struct HostAgentOptions {
   std::function<void(MemberListPtr)> on_members_changed;
 };
 
+// Returns the time between a node's periodic reconciliations of its pins with the catalog. A new
+// pin round or new grants start one at once.
+Duration ComputePinSynchronizationInterval(Duration heartbeat_interval);
+
 // The control-plane part of a node. It sends heartbeats, follows the member list, batches the
 // opens and releases of the host's processes, and releases the pins of processes that have exited.
 // Not thread-safe; `runtime` and `rpc` must outlive it.

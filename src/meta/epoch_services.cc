@@ -92,8 +92,12 @@ Task<Status> EpochServices::Start() {
       return context.stamps.PollEndpointRoster(index, context.config.etcd);
     }));
   }
-  tasks_.Spawn(RunPeriodically("session freezing", kFreezeInterval,
-                               [this] { return freezer.FreezeIdleSessions(); }));
+  tasks_.Spawn(RunPeriodically("session freezing", kFreezeInterval, [this]() -> Task<Status> {
+    // A pass visits every session, so a large cluster makes one for each heartbeat interval.
+    if (const Duration delay = membership.heartbeat_interval() - kHeartbeatInterval; delay > 0s)
+      co_await context.runtime.clock().Sleep(delay);
+    co_return co_await freezer.FreezeIdleSessions();
+  }));
   tasks_.Spawn(
       RunPeriodically("roll-forward", kRollForwardInterval, [this] { return RollForwardAll(); }));
   tasks_.Spawn(RunPeriodically("tombstone expiry", kTombstoneLifetime,
