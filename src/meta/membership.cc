@@ -119,7 +119,8 @@ Task<> Membership::MaintainList() {
 // It decreases slowly, so that the absence timeout covers the replies that are still delayed.
 void Membership::UpdateHeartbeatInterval(Duration elapsed_time) {
   const size_t member_count = std::ranges::count_if(
-      nodes_ | std::views::values, [](const Node& node) { return IsListed(node.listed.member); });
+      nodes_ | std::views::values,
+      [](const Node& node) { return IsListed(node.listed.member) || node.unlisted_report; });
   heartbeat_interval_ =
       std::max(ComputeHeartbeatInterval(member_count), heartbeat_interval_ - (elapsed_time / 4));
 }
@@ -197,16 +198,21 @@ Task<uint64_t> Membership::DelayHeartbeatReply(const std::string& name, uint64_t
                                                Duration max_interval) {
   Clock& clock = context_.runtime.clock();
   const Duration interval = std::clamp(max_interval, kHeartbeatInterval, heartbeat_interval_);
-  const Node& node = nodes_.at(name);
-  if (interval == kHeartbeatInterval || node.unlisted_report || node.listed.list_number > number) {
+  if (interval == kHeartbeatInterval) {
     if (number == announced_number_)
-      co_await WaitUntil(clock, clock.Now() + kHeartbeatInterval, list_changed_);
-  } else {
-    // Jitter spreads the members that have connected at the same time.
-    std::uniform_int_distribution<Duration::rep> jitter(0, interval.count() / 8);
-    co_await WaitUntil(clock, clock.Now() + interval - Duration(jitter(context_.runtime.random())),
-                       round_ended_);
+      co_await WaitUntil(clock, clock.Now() + interval, list_changed_);
+    co_return announced_number_;
   }
+  // Jitter spreads the members that have connected at the same time.
+  std::uniform_int_distribution<Duration::rep> jitter(0, interval.count() / 8);
+  const TimePoint deadline = clock.Now() + interval - Duration(jitter(context_.runtime.random()));
+  const Node& node = nodes_.at(name);
+  if (!node.unlisted_report && node.listed.list_number <= number)
+    co_await WaitUntil(clock, deadline, round_ended_);
+  // Early replies to all members that are still unlisted would slow the writes that list them.
+  while ((node.unlisted_report || node.listed.list_number > announced_number_) &&
+         clock.Now() < deadline)
+    co_await WaitUntil(clock, deadline, list_changed_);
   co_return announced_number_;
 }
 
