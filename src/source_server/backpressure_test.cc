@@ -132,6 +132,19 @@ TEST_F(BackpressureTest, TenfoldOverloadDelaysReadsAndRefusesPublishes) {
   EXPECT_TRUE(PutObject("checkpoint", content_));
 }
 
+TEST_F(BackpressureTest, WritesOfOneJobLeaveSlotsForAnother) {
+  SharedLimiter shared_limiter({.max_pending_requests = 8192});
+  const auto admit_writes = [&](uint64_t job_id) {
+    int admitted_count = 0;
+    while (shared_limiter.AdmitRequest({.priority = Priority::kPublish, .job_id = job_id},
+                                       simulator_.clock().Now(), simulator_.random()))
+      ++admitted_count;
+    return admitted_count;
+  };
+  EXPECT_EQ(admit_writes(1), 1821);
+  EXPECT_EQ(admit_writes(2), 202);
+}
+
 TEST_F(BackpressureTest, ClientsSlowDownBeforeTheyAreRefused) {
   limiter().SetLimits({.request_rate = 2000, .max_pending_requests = 512});
   for (int index = 0; index < 32; ++index) StartClosedLoop(AddReader(1), 100);

@@ -84,7 +84,8 @@ class LargeSaveTest : public ::testing::TestWithParam<Protocol> {
     const auto writer = co_await client.JoinDraft("checkpoint", committer_->info().attempt, name);
     if (!writer) co_return std::unexpected(writer.error());
     const Status status = co_await (*writer)->Write(name, AsBytes(content_));
-    co_return status ? co_await (*writer)->Finish() : status;
+    if (!status) co_return status;
+    co_return co_await (*writer)->Finish();
   }
 
   void StartSave(const SaveShape& shape) {
@@ -260,7 +261,7 @@ TEST_P(LargeSaveTest, WritersDoNotProbeTheStore) {
   simulator_.RunFor(1s);
   // Each writer checks the source's identity, and uploads one blob.
   EXPECT_NEAR(request_count.value() - initial_count, 2 * shape_.writer_count,
-              shape_.writer_count / 4);
+              0.25 * static_cast<double>(shape_.writer_count));
 }
 
 // The following have the default limits. They take minutes and up to tens of GiB, so they run only
