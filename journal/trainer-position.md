@@ -81,6 +81,9 @@ The other faults were wrong readings of the second rule.
 - A data module that restores its loader once looked like a program that passes its state to each reloaded loader. The checkpoint now records what the latest
   reload did. Before the first reload the two make the same calls. Continuing the state repeats nothing for either, so that case continues, and keeps an expected failure.
 
+A random search then ran 123 new configurations on both versions, and resumed 732 checkpoints. Seven configurations had an inexact resume. One was that data module.
+Six call `set_epoch` in `on_train_epoch_end`, which follows the recorded point and does not run again. 1f1213b has that fault too. It is open, with an expected failure.
+
 Under DDP with unequal batch counts, a save at an epoch's end gives a Gloo timeout, also at 1f1213b: rank 0 waits in the backward pass of its extra step, which the other rank never runs.
 
-The first version of these rules was tested with Lightning 2.5.6 and 2.6.6.
+The tests of these rules ran with Lightning 2.5.6 and 2.6.6.

@@ -260,16 +260,21 @@ def test_hook_that_selects_finished_epochs_repeats_nothing(version, epochs, tmp_
 
 @pytest.mark.parametrize("position", [8, 30])
 def test_finished_epochs_are_empty_beside_a_longer_loader(version, epochs, tmp_path, position):
-    loader, model = create_loader(version), RecordingModel()
-    loader.load_state_dict(create_state(version, 1, position))
-    model.on_train_epoch_start = lambda: loader.set_epoch(model.current_epoch)
-    model.on_before_batch_transfer = lambda batch, _: (
-        torch.tensor([[-1]]) if batch[0] is None else batch[0]
-    )
-    loaders = CombinedLoader([loader, create_loader(version, 15)], "max_size")
-    create_trainer(tmp_path).fit(model, loaders)
-    batches = [batch for batch in model.batches if batch != [-1]]
-    assert batches == epochs[1][-(-position // 4) :] + epochs[2]
+    def fit_model(checkpoint_path=None, **options):
+        loader, model = create_loader(version), RecordingModel()
+        loader.load_state_dict(create_state(version, 1, position))
+        model.on_train_epoch_start = lambda: loader.set_epoch(model.current_epoch)
+        model.on_before_batch_transfer = lambda batch, _: (
+            torch.tensor([[-1]]) if batch[0] is None else batch[0]
+        )
+        loaders = CombinedLoader([loader, create_loader(version, 15)], "max_size")
+        create_trainer(tmp_path, **options).fit(model, loaders, ckpt_path=checkpoint_path)
+        return model.batches
+
+    batches = fit_model(callbacks=save_each_step(tmp_path, paths := []))
+    expected = epochs[1][-(-position // 4) :] + epochs[2]
+    assert [batch for batch in batches if batch != [-1]] == expected
+    assert fit_model(paths[0]) == batches[1:]
 
 
 def test_checkpoint_before_the_first_step_keeps_a_loaded_state(version, epochs, tmp_path):
@@ -366,6 +371,48 @@ def test_data_module_that_restores_its_loader_resumes_short_epochs(
 
     expected = fit_model(callbacks=save_each_step(tmp_path, paths := []))
     assert fit_model(paths[step_count - 1]) == expected[step_count:]
+
+
+def test_restored_state_does_not_finish_an_epoch_that_has_begun(version, epochs, tmp_path):
+    class AdvancedDataModule(RestoringDataModule):
+        def train_dataloader(self):
+            super().train_dataloader().set_epoch(2)
+            return self.loader
+
+    def fit_model(checkpoint_path=None, **options):
+        model, data_module = RecordingModel(), AdvancedDataModule(version)
+        model.on_train_epoch_start = lambda: data_module.loader.set_epoch(0)
+        options |= {"max_epochs": 1, "reload_dataloaders_every_n_epochs": 1}
+        trainer = create_trainer(tmp_path, **options)
+        trainer.fit(model, datamodule=data_module, ckpt_path=checkpoint_path)
+        return model.batches
+
+    path = tmp_path / "start.ckpt"
+    saver = LambdaCallback(on_train_epoch_start=lambda trainer, _: trainer.save_checkpoint(path))
+    assert fit_model(callbacks=saver) == fit_model(path) == epochs[0]
+
+
+EPOCH_END_SELECTION = pytest.mark.xfail(
+    reason="the checkpoint lacks the selection, and a resume does not run that hook again",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize(
+    "hook_name",
+    ["on_train_epoch_start", pytest.param("on_train_epoch_end", marks=EPOCH_END_SELECTION)],
+)
+def test_epoch_that_a_hook_selects_resumes(version, epochs, tmp_path, hook_name):
+    def fit_model(checkpoint_path=None, **options):
+        loader, model = create_loader(version), RecordingModel()
+        setattr(model, hook_name, lambda: loader.set_epoch(5))
+        trainer = create_trainer(tmp_path, max_epochs=2, **options)
+        trainer.fit(model, loader, ckpt_path=checkpoint_path)
+        return model.batches
+
+    batches = fit_model(callbacks=save_each_step(tmp_path, paths := []))
+    assert fit_model(paths[7]) == batches[8:] == epochs[5]
 
 
 def test_checkpoint_of_another_loader_selects_the_trainers_epoch(version, epochs, tmp_path):
