@@ -22,7 +22,7 @@ is a range, on 32 cores at load averages of 50 to 95. Each row includes those ab
 | Incremental updates for clients | not run; 0.32 | not run; 28; not run | not run; 8.9 |
 | Pin reconciliation every four intervals | not run; 0.30 | | |
 | One scan for idle sessions an interval | 0.22; 0.245 to 0.255 | 9; 28; 189 | 3.7; 8.9 |
-| Delayed replies to unlisted members | not run; 0.25 | not run; 41; 39 | |
+| Delayed replies to unlisted members | not run; 0.25 | not run; 41; 39 | not run; 9.6 |
 
 The target was under a quarter of a core at 16,384. The result is at that line, and not clearly below it. The profile is flat: TLS
 records, system calls and lookups that miss the CPU cache. A lower rate in `ComputeHeartbeatInterval` would trade detection time for it.
