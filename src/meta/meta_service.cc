@@ -137,9 +137,12 @@ void MetaService::RegisterEpochMethod(ControlMethod<Request, Reply> method, Comp
             allowed = co_await services->context.lease.Require();
           if (allowed) {
             reply = co_await invoke(*services, std::move(request), peer);
-          } else {
-            reply = std::unexpected(allowed.error());
+            // A cluster that has taken over may have created the version or the pin.
+            if (method.GetId() == kOpenVersion.GetId() &&
+                GetErrorCode(reply) == ErrorCode::kNotFound)
+              allowed = co_await services->context.lease.Require();
           }
+          if (!allowed) reply = std::unexpected(allowed.error());
           guard.Finish(reply);
         } else {
           reply = MakeStartupError();

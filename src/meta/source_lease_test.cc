@@ -90,11 +90,27 @@ TEST_F(SourceLeaseTest, OnlyLatestAndListingsFailAfterTheLease) {
   EXPECT_THAT(datasets.error().message, HasSubstr("source_lease"));
   EXPECT_THAT(Run(client.ListVersions(kDataset)), FailsWith(ErrorCode::kUnavailable));
   EXPECT_THAT(Run(client.ListPins({})), FailsWith(ErrorCode::kUnavailable));
+  // A cluster that has taken over may have published this number.
+  EXPECT_THAT(Run(reader.Open({kDataset, 2})), FailsWith(ErrorCode::kUnavailable));
   EXPECT_THAT(Run(reader.Open({kDataset, 1})), IsOk());
   EXPECT_THAT(Run(reader.Open({.dataset = kDataset, .named_pin = "run"})), IsOk());
 
   SetSourceSilent(false);
   EXPECT_THAT(Run(reader.Open({kDataset})), IsOk());
+}
+
+TEST_F(SourceLeaseTest, LeaseCountsFromTheStartOfTheRosterRead) {
+  SetSourceSilent(true);
+  simulator.RunFor(100s);
+  // The pending read succeeds, and the source answers no later one.
+  SetSourceSilent(false);
+  simulator.RunFor(1ns);
+  SetSourceSilent(true);
+
+  simulator.RunFor(15s);
+  EXPECT_THAT(Run(short_timeout_client.ListVersions(kDataset)), IsOk());
+  simulator.RunFor(10s);
+  EXPECT_THAT(Run(short_timeout_client.ListVersions(kDataset)), FailsWith(ErrorCode::kUnavailable));
 }
 
 TEST_F(SourceLeaseTest, IsolatedClusterGivesNoStaleAnswerAfterATakeover) {
