@@ -802,6 +802,7 @@ TEST_F(SourceIdentityTest, BackgroundCollectionWaitsForTheNodesThatABackupOmits)
   RestartMetas();
   const auto recovery = Start(first.Recover());
   while (!Run(second.ListVersions(kDataset))) ASSERT_FALSE(recovery->has_value());
+  Adopt(second);
   Delete(1);
   simulator.RunFor(1s);
   host.process.SetPaused(false);

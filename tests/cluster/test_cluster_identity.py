@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 
 import pytest
 
@@ -12,6 +13,7 @@ from tests.support.etcd import run_etcdctl
 INVALID_ARGUMENT = 2
 CONFLICT = 5
 UNAVAILABLE = 75
+CLAIM_FENCE_KEY = "tidepool/fences/claim"
 
 
 @pytest.fixture
@@ -184,3 +186,29 @@ def test_last_metadata_node_vouches_after_its_restart(other_cluster, tmp_path):
     second.kill()
     first.restart()
     other_cluster.run("ls", "--config", config)
+
+
+def clear_roster_lease(source_directory, lease_ms):
+    """Sets the current roster's `lease_ms` to 0, as in a roster of 1f1213b."""
+    path = max(source_directory.glob("**/control/roster/*"))
+    content, field = path.read_bytes()[:-16], lease_ms.to_bytes(8, "little")
+    assert content.count(field) == 1
+    content = content.replace(field, bytes(8))
+    output = subprocess.check_output(["xxhsum", "-H3", "--tag"], input=content)
+    path.write_bytes(content + output.split()[-1])
+
+
+@pytest.mark.parametrize("has_lease", [False, True])
+def test_takeover_fences_the_etcd_of_a_release_without_leases(start_cluster, tmp_path, has_lease):
+    """After a write of CLAIM_FENCE_KEY, a node of 1f1213b reads the roster before it answers."""
+    old = start_cluster("--source", tmp_path / "source", WITH_SHORT_LEASE, host_count=0)
+    old.publish("tokens", {"shard": b"content"})
+    old.stop("--only", "meta")
+    if not has_lease:
+        clear_roster_lease(tmp_path / "source", lease_ms=2000)
+    new = start_cluster("--source", tmp_path / "source", host_count=0)
+
+    new.run("recover")
+
+    fence = run_etcdctl(old.get_processes("etcd"), "get", "--keys-only", CLAIM_FENCE_KEY)
+    assert fence.split() == ([] if has_lease else [CLAIM_FENCE_KEY.encode()])
