@@ -16,6 +16,7 @@ from bench.harness.layout import Port
 from bench.harness.links import drop_traffic
 from bench.harness.processes import run_command
 from bench.harness.testbed import find_program
+from tests.chaos.checker.promises import Promise
 from tests.chaos.clients.recorded_client import RecordedClient
 from tests.chaos.deployment import Deployment, list_roles
 from tests.chaos.history import Recorder
@@ -29,6 +30,16 @@ async def wait_until(predicate, interval_s=0.05):
     """Polls the coroutine function `predicate`. The timeout of the whole fault applies."""
     while not await predicate():
         await asyncio.sleep(interval_s)
+
+
+def is_late_record(root, key, current_epoch_id):
+    """Returns whether the record `key` has neither an index entry nor a copy in the current epoch.
+
+    A change is acknowledged only after its index entry is written.
+    """
+    _, epoch_id, _, dataset, kind, name = key.split("/")
+    entries = root.glob(f"control/index/*-{epoch_id}/{dataset}+{kind}+{name}")
+    return not any(entries) and not (root / key.replace(epoch_id, current_epoch_id)).exists()
 
 
 class HostClient:
@@ -54,9 +65,16 @@ class HostClient:
         await self.adopt_inherited_data()
 
     async def adopt_inherited_data(self):
-        """Abandons the late records of the commits and pins that a recovery has refused."""
+        """Deletes the late records of refused changes. Any other refusal is a violation."""
         while key := await self.start_call(self._client.adopt_inherited_data):
-            path = self._cluster.get_directory(self._cluster.source) / "tidepool" / key
+            root = self._cluster.get_directory(self._cluster.source) / "tidepool"
+            status = await self.start_call(self.library.get_cluster_status)
+            self._cluster.recorder.record_assertion(
+                Promise.DURABLE_PUBLISH,
+                f"{key}, which prevents the adoption, is the late record of a refused change",
+                is_late_record(root, key, status.epoch_id),
+            )
+            path = root / key
             if path.is_dir():  # An object of MinIO.
                 shutil.rmtree(path)
             else:
