@@ -4,6 +4,17 @@
 
 namespace tidepool::simulation {
 
+Task<Status> AdoptInheritedData(Oracle& oracle, MetaClient& meta, std::string epoch_id) {
+  const Status status = co_await meta.AdoptInheritedData(epoch_id);
+  if (status || !status.error().message.contains("cannot adopt")) co_return status;
+  if (status.error().message.contains("the catalog lacks")) {
+    oracle.RecordEvent("adoption_refused", status.error().message);
+  } else {
+    oracle.ReportViolation(status.error().message);
+  }
+  co_return status;
+}
+
 Task<> RunAdministrator(Oracle& oracle, Program& program) {
   Clock& clock = program.runtime().clock();
   Random& random = program.runtime().random();
@@ -18,7 +29,7 @@ Task<> RunAdministrator(Oracle& oracle, Program& program) {
       if (DrawBoolean(random)) status = co_await meta.GetClusterStatus();
     }
     if (status && status->needs_adoption) {
-      if (co_await meta.AdoptInheritedData(status->epoch_id)) oracle.RecordEvent("adopt");
+      if (co_await AdoptInheritedData(oracle, meta, status->epoch_id)) oracle.RecordEvent("adopt");
     }
     const std::string& dataset = DrawElement(random, kDatasets);
     if (oracle.GetVersions(dataset).empty()) continue;

@@ -11,7 +11,6 @@
 namespace tidepool::simulation {
 namespace {
 
-const std::vector<Address> kMetadataAddresses = {"meta-0:7600", "meta-1:7600"};
 constexpr const char* kSocketPath = "/node.sock";
 
 // Records are permanent, unlike blobs.
@@ -48,7 +47,7 @@ void AddMetadataNode(Cluster& cluster, const Address& address, const SourceConfi
   const MetaConfig config{.listen = address,
                           .source = source,
                           .member_timeout = DrawDuration(cluster.simulator.random(), 2s, 60s),
-                          .source_lease = kSourceLease,
+                          .source_lease = cluster.source_lease,
                           .gc_interval = DrawDuration(cluster.simulator.random(), 1s, 20s),
                           .draft_timeout = kDraftTimeout};
   const std::string name = ParseHostPort(address)->host;
@@ -83,7 +82,8 @@ void AddCacheNode(Cluster& cluster, const std::string& name, NodeRole role,
 
 }  // namespace
 
-Cluster::Cluster(Simulator& simulator) : simulator(simulator) {
+Cluster::Cluster(Simulator& simulator)
+    : simulator(simulator), source_lease(DrawDuration(simulator.random(), 2s, 8s)) {
   source = AddSources(*this);
   for (const Address& address : kMetadataAddresses) AddMetadataNode(*this, address, source);
   for (size_t count = 2 + (simulator.random()() % 6); cache_nodes.size() < count;) {

@@ -11,8 +11,7 @@
 namespace tidepool::simulation {
 
 inline constexpr Duration kDraftTimeout = 30s;
-// Short enough to end in an outage of the source, and for a recovery to finish among the faults.
-inline constexpr Duration kSourceLease = 8s;
+inline const std::vector<Address> kMetadataAddresses = {"meta-0:7600", "meta-1:7600"};
 inline constexpr double kLinkRate = 200e6;
 
 // The real source, metadata and node code on simulated machines, in a topology drawn from the
@@ -30,6 +29,8 @@ struct Cluster {
   [[nodiscard]] std::set<std::string> ListBlobs() const;
 
   Simulator& simulator;
+  // Short enough to end in an outage of the source, and for a recovery to finish among the faults.
+  Duration source_lease;
   MemoryCatalogServer catalog;
   SourceConfig source;
   std::list<Host> hosts;

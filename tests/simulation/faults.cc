@@ -1,11 +1,11 @@
 #include "faults.h"
 
 #include <array>
+#include <ranges>
 
-#include "control/meta_client.h"
 #include "draw.h"
 #include "meta/catalog_keys.h"
-#include "meta/meta_service.h"
+#include "second_cluster.h"
 
 namespace tidepool::simulation {
 namespace {
@@ -197,28 +197,15 @@ struct Fault {
     target.SetPaused(false);
   }
 
-  // Starts a second cluster on the source and recovers it. That succeeds only while no metadata
-  // node of the first can refuse, and the second then collects garbage until it stops.
-  Task<> StartSecondCluster() {
-    SimProcess& process =
-        cluster.simulator.AddMachine(std::format("second-{:x}", random())).AddProcess();
-    MemoryCatalogServer catalog;
-    // Its processes differ from those of every other etcd.
-    std::ranges::fill(catalog.restart_counts,
-                      std::hash<std::string>()(process.machine().name()) >> 33);
-    const Address address = process.machine().name() + ":7600";
-    const auto service =
-        co_await MetaService::Start(process,
-                                    {.listen = address,
-                                     .source = cluster.source,
-                                     .source_lease = kSourceLease,
-                                     .gc_interval = 1s},
-                                    {.catalog = std::make_unique<MemoryCatalog>(process, catalog)});
-    RpcClient rpc(process, {});
-    MetaClient client(process, rpc, {.metadata = {address}});
-    if (!co_await client.Recover()) co_return;
-    oracle.RecordEvent("takeover");
-    co_await WaitForDuration();
+  Task<> StartSecondCluster() { return RunSecondCluster(cluster, oracle, duration); }
+
+  // No metadata node can refuse this takeover or learn of it, so only the lease ends its answers.
+  Task<> TakeOverIsolatedCluster() {
+    const auto routes = std::views::cartesian_product(cluster.metadata_nodes, cluster.sources);
+    SimNetwork& network = cluster.simulator.network();
+    for (const auto [node, source] : routes) network.Block(node->name(), source->name());
+    co_await StartSecondCluster();
+    for (const auto [node, source] : routes) network.Unblock(node->name(), source->name());
   }
 };
 
@@ -261,6 +248,7 @@ constexpr auto kFaultKinds = std::to_array<FaultKind>({
     {"lose_catalog", Scope::kMetadataNode, &Fault::LoseCatalog},
     {"lose_unobserved_writes", Scope::kMetadataNode, &Fault::LoseUnobservedWrites},
     {"start_second_cluster", Scope::kMetadataNode, &Fault::StartSecondCluster},
+    {"take_over_isolated_cluster", Scope::kMetadataNode, &Fault::TakeOverIsolatedCluster},
     {"cut_source_power", Scope::kSource, &Fault::CutPower},
     {"kill_source", Scope::kSource, &Fault::KillProcess},
     {"pause_source", Scope::kSource, &Fault::PauseProcess},
@@ -323,7 +311,8 @@ Task<> InjectFaults(Cluster& cluster, Oracle& oracle, Duration duration) {
   // An old source under an equally old catalog, or under a recovery, is a restored backup.
   const auto replaces_catalog = [](const FaultKind& kind) {
     return kind.inject == &Fault::LoseCatalog || kind.inject == &Fault::LoseUnobservedWrites ||
-           kind.inject == &Fault::StartSecondCluster;
+           kind.inject == &Fault::StartSecondCluster ||
+           kind.inject == &Fault::TakeOverIsolatedCluster;
   };
   const auto replaces_disk = [](const FaultKind& kind) {
     return kind.inject == &Fault::ReplaceSourceDisk;

@@ -51,6 +51,8 @@ Task<Status> CommitAttempt(Oracle& oracle, DraftWriter& writer, Attempt& attempt
   });
 }
 
+}  // namespace
+
 Task<Status> PublishVersion(Oracle& oracle, Runtime& runtime, ClientCore& client) {
   Random& random = runtime.random();
   Attempt& attempt = oracle.AddAttempt(DrawElement(random, kDatasets));
@@ -81,8 +83,6 @@ Task<Status> PublishVersion(Oracle& oracle, Runtime& runtime, ClientCore& client
   if (status) status = co_await CommitAttempt(oracle, writer, attempt, writers);
   co_return status;
 }
-
-}  // namespace
 
 Task<> RunPublisher(Oracle& oracle, Program& program) {
   Runtime& runtime = program.runtime();

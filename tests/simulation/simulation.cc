@@ -10,7 +10,8 @@
 namespace tidepool::simulation {
 namespace {
 
-constexpr Duration kFaultPhaseDuration = 60s;
+// It leaves time for reads between recoveries, which wait for the lease.
+constexpr Duration kFaultPhaseDuration = 125s;
 constexpr Duration kSettleTime = 15s;
 constexpr Duration kVerificationTimeout = 5min;
 
@@ -30,7 +31,7 @@ void AddClients(Cluster& cluster, Oracle& oracle) {
     }
   };
   add_clients("publisher", 2, RunPublisher);
-  add_clients("reader", 3 + (random() % 5), RunReader);
+  add_clients("reader", 4 + (random() % 5), RunReader);
   add_clients("administrator", 1 + (random() % 2), RunAdministrator);
 }
 
@@ -78,7 +79,7 @@ Task<Status> DeleteEverything(MetaClient& meta) {
 Task<Result<CollectionReport>> AdoptAndCollect(Oracle& oracle, MetaClient& meta) {
   const auto cluster_status = co_await meta.GetClusterStatus();
   if (!cluster_status) co_return std::unexpected(cluster_status.error());
-  const Status adopted = co_await meta.AdoptInheritedData(cluster_status->epoch_id);
+  const Status adopted = co_await AdoptInheritedData(oracle, meta, cluster_status->epoch_id);
   if (!adopted && adopted.error().message.contains("--accept-loss")) {
     // A change that a recovery has refused has written its record late. The caller tries again.
     const auto report = co_await meta.Recover(/*accepts_loss=*/true);
