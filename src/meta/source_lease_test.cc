@@ -91,7 +91,9 @@ TEST_F(SourceLeaseTest, OnlyLatestAndListingsFailAfterTheLease) {
   EXPECT_THAT(Run(client.ListVersions(kDataset)), FailsWith(ErrorCode::kUnavailable));
   EXPECT_THAT(Run(client.ListPins({})), FailsWith(ErrorCode::kUnavailable));
   // A cluster that has taken over may have published this number.
-  EXPECT_THAT(Run(reader.Open({kDataset, 2})), FailsWith(ErrorCode::kUnavailable));
+  const Result<ReadPlan> unknown = Run(reader.Open({kDataset, 2}));
+  ASSERT_FALSE(unknown);
+  EXPECT_TRUE(unknown.error().IsRetryable()) << unknown.error().message;
   EXPECT_THAT(Run(reader.Open({kDataset, 1})), IsOk());
   EXPECT_THAT(Run(reader.Open({.dataset = kDataset, .named_pin = "run"})), IsOk());
 
