@@ -31,7 +31,11 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
                 uint64_t job_id);
 
   [[nodiscard]] const VersionInfo& info() const { return info_; }
-  [[nodiscard]] const std::string& pin() const { return pin_; }
+  // Returns the pin that holds the version now, which may have replaced a lost one. Thread-safe.
+  [[nodiscard]] const std::string& pin() const {
+    const std::string* replacement = pin_replacement_->FindNewestPin();
+    return replacement == nullptr ? pin_ : *replacement;
+  }
   [[nodiscard]] const std::string& node_name() const { return node_name_; }
 
   // Returns nullopt unless the key's page is cached. Thread-safe.
@@ -80,6 +84,7 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   ClientContext context_;
   VersionInfo info_;
   std::string pin_;
+  std::shared_ptr<const PinReplacement> pin_replacement_;
   std::string node_name_;
   uint64_t job_id_;
   ManifestReader manifest_;

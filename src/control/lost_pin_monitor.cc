@@ -11,7 +11,9 @@ LostPinMonitor::LostPinMonitor(Clock& clock, MetaChannel& node, MetaChannel& ser
     : clock_(clock), node_(node), service_(service), callbacks_(std::move(callbacks)) {}
 
 void LostPinMonitor::AddPin(const ReadPlan& plan, std::string catalog_pin) {
-  pins_[plan.pin] = {.version = plan.version, .catalog_pin = std::move(catalog_pin)};
+  pins_[plan.pin] = {.version = plan.version,
+                     .catalog_pin = std::move(catalog_pin),
+                     .shared_replacement = plan.pin_replacement};
   if (tasks_.empty()) tasks_.Spawn(MonitorPins());
 }
 
@@ -54,6 +56,7 @@ Task<> LostPinMonitor::ReplacePin(std::string pin, MonitoredPin lost) {
     entry->second.is_final = true;
     if (is_replaced) {
       entry->second.replacement = plan->pin;
+      lost.shared_replacement->SetPin(plan->pin, plan->pin_replacement);
       co_return;
     }
   }

@@ -33,6 +33,7 @@ class LostPinMonitor {
     VersionInfo version;
     std::string catalog_pin;
     std::optional<std::string> replacement;
+    std::shared_ptr<PinReplacement> shared_replacement;  // For the copies of the reader's handle.
     bool is_final = false;  // It has a replacement, or its version no longer exists.
   };
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "control/control_generated.h"
+#include "control/pin_replacement.h"
 #include "control/process_identity.h"
 #include "format/members.h"
 #include "io/runtime.h"
@@ -57,6 +58,7 @@ struct ReadPlan {
   std::string pin;            // The process pin. Pass it to MetaClient::Close.
   MemberListPtr members;      // Never null.
   std::string node_name;      // Of the host's node, if it served the open.
+  std::shared_ptr<PinReplacement> pin_replacement = std::make_shared<PinReplacement>();
 };
 
 // See control.fbs for the fields.
