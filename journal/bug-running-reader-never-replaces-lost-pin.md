@@ -10,5 +10,7 @@
   restart of its node. Refusing to end the wait while markers exist fails for a node that is down, and a marker does not name its version.
   Replacing only while the session is awaited abandons a reader that resumes later, although its version may still exist.
 - **Found on the way:** The first version was destroyed after the members that a cancelled open uses, which crashed a later test.
-- **Open:** Handles and forks still name the lost pin. They take their own, so once the wait has ended, they fail if the version is deleted.
+- **Later:** New handles and forks named the lost pin, so they failed for a deleted version once the wait had ended. They now name the replacement, which the
+  reader publishes without a lock, because a forked child reads it.
+- **Open:** A handle that was serialized before the replacement still fails then.
 - **Tests:** LostPinTest.

@@ -63,7 +63,17 @@ The check of an open is inside the transaction that pins the version. A check be
 - An operator who confirms a wrong adoption frees the other cluster's blobs, or those of records that arrive later.
 - A copy of etcd at the original's addresses equals a restart, and so continues its epoch.
 - After a plain `recover`, an open is not audited, so a missing blob gives a read error instead.
-- After the adoption, a process pin on a deleted version without a manifest stops that dataset's collection until the pin ends.
+
+equal_histories_test.cc has the first two as expected failures.
+
+## Two corrections
+
+- **A truncated blob passed the audit,** which compared names, so the adoption freed the last complete version after an interrupted `cp`. Each reference
+  now gives the end of its range, and the audit compares that with the size that `Stat` or the listing already returns. It costs no request, and 8 more bytes
+  a blob. A blob of full size with wrong bytes still needs `verify` (`TruncatedBlobTest`).
+- **A process pin on a deleted version without a manifest stopped its dataset's collection.** Refusing the adoption would miss a pin that is registered
+  later. Skipping the version would free blobs that its reader reaches through cached pages. It references only inherited blobs, so the sweep keeps those, and frees
+  the epoch's own (`HeldVersionWithALostManifestKeepsOnlyTheInheritedBlobs`).
 
 ## A collection that skipped a version silently
 

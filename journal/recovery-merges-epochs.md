@@ -30,8 +30,20 @@ paused reader of the other one. A merge of branches now awaits `unknown-holders`
 
 The backfill of the index also lists, verifies the epoch and only then writes. Otherwise a paused node would index a refused record.
 
+## What a model-run tester found afterwards
+
+| Source | Result | Rule now |
+|---|---|---|
+| One history has collected a version that the other has deleted and pinned | The pin was released, and the blobs freed | The earlier stage of two histories decides, also between deleted and collected |
+| The abandoned history drew the higher range, as in half of the runs | Its older commit was `latest` | A version above a later commit returns deleted and pinned. Only the publication times order two histories. Renumbering the later commit would break its readers |
+| The newest retention setting arrives after `recover` | The adoption freed what the superseded setting had deleted | It stops the adoption, and the merge pins those versions |
+| 1f1213b refused a commit after writing its index entry | It returned as `latest` | A record says whether its entry follows the epoch check. Acknowledged late versions of earlier releases therefore return deleted and pinned too |
+
 ## Rejected
 
+- **Ignoring a late record without an index entry at the adoption.** It would end the refusal after an interrupted commit. But that source has the same records and blobs as
+  a restore that still lacks the entry of an acknowledged commit (`LateRecordTest`), and a full source omits entries too.
+- **A refused writer that deletes its record.** Another node may have acknowledged that change, and the writer may crash first.
 - **Merging without the flag.** A backup that has epoch 1's abandoned continuation beside epoch 2 is common, and epoch 2 alone is right.
 - **Ancestor ids in the epoch record.** They would identify branches exactly, but every transaction compares that record, and stored epochs have none.
 - **Epoch numbers with gaps.** Activation, the roster and the stamps rely on consecutive numbers, so the highest epoch's lost record is written again first.
@@ -41,4 +53,3 @@ The backfill of the index also lists, verifies the epoch and only then writes. O
 - A commit has one more sequential source request, because the index write no longer overlaps the stamp. It was not measured.
 - `--accept-loss` and `gc --adopt` list all of `control/`, and read the current records and each earlier epoch's uncollected ones.
 - A refused commit's late record equals a late record of a restore, so `gc --adopt` refuses until it is merged or deleted.
-- Entries of 1f1213b preceded the check, so a commit that it refused can return visible.

@@ -60,3 +60,11 @@ The same principle removes three guesses.
 - An earlier boot has ended only if the DMI UUID is readable and unchanged. `/etc/machine-id` is copied with an image, and the UUID is not. Only root reads it, so the unit passes it
   as a credential. The check for a second node of the same name stays, for clones that share the UUID. Cost: without the UUID, every reboot leaves stale pins.
 - An etcd whose endpoints are all new needs `recover`. Before, it served if the original was silent. Lists that overlap are one cluster with a replaced member, and only ask for objections.
+
+## Two corrections
+
+- **A waiting recovery looked interrupted.** `status` and opens advised `tidepool recover`, and a second one aborted the first and waited again. The waiting node
+  now writes its wall time to etcd twice a second. Any node that sees a value within 3 s of its own clock reports the recovery, and delays a second one. Wrong clocks
+  only restore the earlier behavior. Crediting the elapsed wait to the second recovery would have made the lease depend on two machines' clocks.
+- **fsspec's open by number waited for the lease,** because it asks for the dataset's highest number. That reply is a lower bound, and a lower number only
+  refuses more writes, so it needs no lease.

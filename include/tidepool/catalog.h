@@ -96,6 +96,8 @@ struct RecoveryReport {
   uint64_t dataset_count = 0;
   uint64_t version_count = 0;
   uint64_t named_pin_count = 0;
+  // The datasets that now keep all versions, because their retention setting is uncertain.
+  std::vector<std::string> reset_retention_datasets;
 };
 
 struct NodeInfo {

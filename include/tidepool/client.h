@@ -108,6 +108,7 @@ class Client {
   // Like ListVersions, and also shows whether a newer version has been deleted.
   [[nodiscard]] Result<VersionHistory> GetVersionHistory(std::string_view dataset) const;
   // The history's `highest_number` without its versions, or 0 if the service refuses the request.
+  // It needs no lease on the source, so it omits the commits of a cluster that has taken over.
   [[nodiscard]] Result<uint64_t> GetHighestNumber(std::string_view dataset) const;
 
   // Idempotent: an existing pin is returned, unless it contradicts an explicit `version`.

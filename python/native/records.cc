@@ -81,9 +81,10 @@ nb::object ConvertRecord(const CollectionReport& report) {
 }
 
 nb::object ConvertRecord(const RecoveryReport& report) {
-  return GetRecordClass("RecoveryReport")("dataset_count"_a = report.dataset_count,
-                                          "version_count"_a = report.version_count,
-                                          "named_pin_count"_a = report.named_pin_count);
+  return GetRecordClass("RecoveryReport")(
+      "dataset_count"_a = report.dataset_count, "version_count"_a = report.version_count,
+      "named_pin_count"_a = report.named_pin_count,
+      "reset_retention_datasets"_a = report.reset_retention_datasets);
 }
 
 nb::object ConvertRecord(const NodeInfo& node) {

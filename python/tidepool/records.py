@@ -109,6 +109,7 @@ class RecoveryReport:
     dataset_count: int
     version_count: int
     named_pin_count: int
+    reset_retention_datasets: list[str]  # They keep all versions until it is set again.
 
 
 @dataclass(frozen=True)

@@ -57,10 +57,18 @@ Status RunRecover(const CommandContext& context, bool accepts_loss) {
     PrintResult(context.is_json,
                 {{"dataset_count", report.dataset_count},
                  {"version_count", report.version_count},
-                 {"named_pin_count", report.named_pin_count}},
+                 {"named_pin_count", report.named_pin_count},
+                 {"reset_retention_datasets", report.reset_retention_datasets}},
                 std::format("Recovered {}, {} and {}", FormatCount(report.dataset_count, "dataset"),
                             FormatCount(report.version_count, "version"),
                             FormatCount(report.named_pin_count, "named pin")));
+    if (context.is_json) return;
+    for (const std::string& dataset : report.reset_retention_datasets) {
+      PrintLine(
+          "{0} now keeps all versions, because its retention is uncertain: run 'tidepool retention "
+          "{0} --keep N'",
+          dataset);
+    }
   });
 }
 

@@ -47,8 +47,11 @@ OutputJson DescribeRetentionBacklog(const RetentionBacklog& backlog) {
 void PrintStatus(const ClusterStatus& status) {
   if (!status.needs_recovery) PrintLine("Cluster:  {}", EscapeText(status.cluster_id));
   PrintLine("Source:   {}", EscapeText(status.source));
-  if (status.needs_recovery)
-    return PrintLine("Catalog:  does not match the source; run 'tidepool recover'");
+  if (status.needs_recovery) {
+    return PrintLine("Catalog:  {}", status.problems.empty()
+                                         ? "does not match the source; run 'tidepool recover'"
+                                         : EscapeText(status.problems.front()));
+  }
   if (status.problems.empty()) PrintLine("Catalog:  healthy");
   for (const std::string& problem : status.problems) PrintLine("Problem:  {}", EscapeText(problem));
   if (!status.unsupported_etcd_version.empty()) {

@@ -223,6 +223,7 @@ Task<Result<ReadPlan>> MetaClient::Open(OpenRequest request) {
   while (!plan && plan.error().code == ErrorCode::kNotFound && group.parent_pin != creation.id) {
     const Result<wire::PinT> pin = co_await FindOrCreatePin(creation, use_node);
     if (!pin) co_return std::unexpected(pin.error());
+    if (pin->id == group.parent_pin) break;  // It outlasts its version, in a damaged catalog.
     // The pin may already be released again, so the open names its version and id.
     group.named_pin.clear();
     group.draft.clear();
@@ -715,7 +716,8 @@ Task<Result<RecoveryReport>> MetaClient::Recover(bool accepts_loss) {
         kRecoverCatalog, {.epoch_number = reply->epoch_number, .accepts_loss = accepts_loss});
   }
   if (!reply) co_return std::unexpected(reply.error());
-  co_return RecoveryReport{reply->dataset_count, reply->version_count, reply->named_pin_count};
+  co_return RecoveryReport{reply->dataset_count, reply->version_count, reply->named_pin_count,
+                           reply->reset_retention_datasets};
 }
 
 Task<Status> MetaClient::ReleaseHost(std::string host, bool only_if_awaited, bool is_forced) {

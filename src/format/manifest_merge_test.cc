@@ -73,8 +73,8 @@ class ManifestMergeTest : public testing::Test, public MemoryBlobStore {
 
   std::set<std::string> WalkBlobs(const ManifestRoot& root) {
     std::set<std::string> names;
-    EXPECT_TRUE(simulator.Run(
-        WalkManifestBlobs(loader, root, [&](const std::string& name) { names.insert(name); })));
+    EXPECT_TRUE(simulator.Run(WalkManifestBlobs(
+        loader, root, [&](const std::string& name, uint64_t) { names.insert(name); })));
     return names;
   }
 };

@@ -112,7 +112,7 @@ TEST_F(ManifestPageTest, RejectsInconsistentIndexes) {
 TEST_F(ManifestPageTest, RejectsChildThatContradictsItsParent) {
   auto walk_edited = [&, root = WriteIndex()](const PageEdit& edit) {
     return GetErrorCode(
-        simulator.Run(WalkManifestBlobs(loader, EditPage(root, edit), [](auto&) {})));
+        simulator.Run(WalkManifestBlobs(loader, EditPage(root, edit), [](auto&, auto) {})));
   };
   EXPECT_EQ(walk_edited([](auto& page) { page.height = 2; }), ErrorCode::kMalformedData);
   EXPECT_EQ(walk_edited([](auto& page) { page.children[1]->reference->sha256[0] ^= 1; }),

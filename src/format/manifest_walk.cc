@@ -1,5 +1,6 @@
 #include "format/manifest_walk.h"
 
+#include <algorithm>
 #include <ranges>
 #include <vector>
 
@@ -26,7 +27,7 @@ Task<Status> ManifestWalker::VisitPage(ManifestPagePtr page) {
   if (Status status = VisitLeaf(*page); !status) co_return status;
   std::vector<const ChildPage*> new_children;
   for (const ChildPage& child : page->children()) {
-    visit_blob_(child.reference.blob);
+    VisitReference(child.reference);
     if (visited_pages_.size() == kMaxVisitedPageCount) visited_pages_.clear();
     if (visited_pages_.insert(child.reference.GetId()).second) new_children.push_back(&child);
   }
@@ -53,7 +54,7 @@ Task<Status> ManifestWalker::LoadSegmentTables(const ManifestPage& leaf) {
   std::vector<const PageReference*> missing;
   for (const PageReference& table : leaf.segment_tables()) {
     if (!tables_.contains(table.GetId())) missing.push_back(&table);
-    visit_blob_(table.blob);
+    VisitReference(table);
   }
   auto load_table = [&](size_t index) -> Task<Status> {
     co_return (co_await loader_(*missing[index])).transform([&](ManifestPagePtr table) {
@@ -78,14 +79,22 @@ Status ManifestWalker::VisitLeaf(const ManifestPage& leaf) {
 }
 
 void ManifestWalker::VisitSegment(const Segment& segment) {
-  if (segment.checksum_table) visit_blob_(segment.checksum_table->blob);
+  if (segment.checksum_table) VisitReference(*segment.checksum_table);
   if (!segment.blob.store.empty()) {
     if (visit_import_) visit_import_(segment);
     return;
   }
   for (uint32_t index = 0; index < segment.CountParts(); ++index) {
-    visit_blob_(segment.GetPartName(index));
+    const uint64_t min_size =
+        segment.part_size == 0
+            ? segment.offset + segment.length
+            : std::min(segment.part_size, segment.length - (index * segment.part_size));
+    visit_blob_(segment.GetPartName(index), min_size);
   }
+}
+
+void ManifestWalker::VisitReference(const PageReference& reference) {
+  visit_blob_(reference.blob, reference.offset + reference.length);
 }
 
 Task<Status> WalkManifestBlobs(PageLoader loader, ManifestRoot root, BlobVisitor visit_blob) {

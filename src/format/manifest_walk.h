@@ -10,7 +10,8 @@
 
 namespace tidepool {
 
-using BlobVisitor = std::function<void(const std::string&)>;
+// `min_size` is the end of the range that one reference to the blob covers.
+using BlobVisitor = std::function<void(const std::string& name, uint64_t min_size)>;
 
 // Calls `visit_blob` at least once with the name of each blob of the cluster's own source that the
 // manifests need: data, checksum tables and pages. Imported objects are omitted. Pages that several
@@ -33,6 +34,7 @@ class ManifestWalker {
   Task<Status> LoadSegmentTables(const ManifestPage& leaf);
   Status VisitLeaf(const ManifestPage& leaf);
   void VisitSegment(const Segment& segment);
+  void VisitReference(const PageReference& reference);
 
   PageLoader loader_;
   BlobVisitor visit_blob_;

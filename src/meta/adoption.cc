@@ -33,7 +33,7 @@ Task<Result<std::vector<std::string>>> ListInheritedSuffixes(ServiceContext& con
   co_return status.transform([&] { return std::vector(std::from_range, suffixes); });
 }
 
-// A deleted version may be the last readable one, and collection stops at an unreadable manifest.
+// A deleted version may be the last readable one.
 Task<Status> CheckVersionsAreReadable(ServiceContext& context, const DatasetState& state) {
   std::set<uint64_t> pinned_numbers;
   for (const NamedPinRecord& pin : state.GetRecords<NamedPinRecord>()) {
@@ -76,14 +76,18 @@ Task<Status> AdoptInheritedData(ServiceContext& context, wire::AdoptRequestT req
     if (Status status = co_await CheckVersionsAreReadable(context, *state); !status)
       co_return status;
   }
-  const auto unmerged_key = co_await FindUnmergedRecord(context.source, context.epoch());
-  if (!unmerged_key) co_return DiscardValue(unmerged_key);
-  if (*unmerged_key) {
-    co_return MakeError(ErrorCode::kConflict,
-                        "cannot adopt, because the catalog lacks {:?} of another epoch: merge it "
-                        "with `tidepool recover --accept-loss`, or delete that object if it is of "
-                        "a change that a recovery has interrupted",
-                        **unmerged_key);
+  const auto unmerged = co_await FindUnmergedRecord(context.source, context.epoch());
+  if (!unmerged) co_return DiscardValue(unmerged);
+  if (const std::optional<AddedRecord>& record = *unmerged) {
+    co_return MakeError(
+        ErrorCode::kConflict,
+        "cannot adopt, because the catalog lacks {:?} of another epoch: merge it "
+        "with `tidepool recover --accept-loss`{}",
+        record->key,
+        record->is_indexed
+            ? ""
+            : ". It has no index entry, so if you have restored nothing, it is of a change that a "
+              "recovery has interrupted, and you may delete it instead");
   }
   const AdoptionRecord adoption{context.epoch().id, *std::move(suffixes)};
   co_return DiscardValue(

@@ -1,5 +1,6 @@
 #include "meta/blob_audit.h"
 
+#include <algorithm>
 #include <functional>
 #include <ranges>
 #include <utility>
@@ -18,9 +19,10 @@ constexpr size_t kDirectoryConcurrency = 64;
 
 }  // namespace
 
-void BlobAudit::AddBlob(const std::string& name) {
+void BlobAudit::AddBlob(const std::string& name, uint64_t min_size) {
   Directory& directory = directories_[name.substr(0, name.rfind('/') + 1)];
-  const bool is_new = directory.name_hashes.insert(ComputeHash64(AsBytes(name))).second;
+  const auto [entry, is_new] = directory.min_sizes.try_emplace(ComputeHash64(AsBytes(name)));
+  entry->second = std::max(entry->second, min_size);
   if (is_new && directory.first_names.size() < kMaxStatCount) directory.first_names.push_back(name);
 }
 
@@ -32,7 +34,7 @@ Task<Status> BlobAudit::AddManifest(PageLoader loader, ManifestRoot root) {
 uint64_t BlobAudit::CountBlobs(std::string_view attempt) const {
   uint64_t blob_count = 0;
   for (const auto& [prefix, directory] : directories_) {
-    if (prefix.contains(attempt)) blob_count += directory.name_hashes.size();
+    if (prefix.contains(attempt)) blob_count += directory.min_sizes.size();
   }
   return blob_count;
 }
@@ -49,23 +51,37 @@ Task<Status> BlobAudit::CheckBlobsExist(SourceStore& source) {
 
 Task<Status> BlobAudit::CheckDirectory(SourceStore& source, std::string prefix,
                                        Directory& directory) {
-  const size_t blob_count = directory.name_hashes.size();
+  const size_t blob_count = directory.min_sizes.size();
+  const auto remove_blob = [&](const std::string& name, uint64_t size) -> Status {
+    const auto entry = directory.min_sizes.find(ComputeHash64(AsBytes(name)));
+    if (entry == directory.min_sizes.end()) return {};
+    if (size < entry->second) {
+      return MakeError(ErrorCode::kNotFound,
+                       "blob {:?} is truncated: it has {} of at least {} bytes", name, size,
+                       entry->second);
+    }
+    directory.min_sizes.erase(entry);
+    return {};
+  };
   if (blob_count <= kMaxStatCount) {
     co_return co_await ForEachConcurrently(
         blob_count, blob_count, [&](size_t index) -> Task<Status> {
-          co_return DiscardValue(co_await source.Stat({.key = directory.first_names[index]}));
+          const std::string& name = directory.first_names[index];
+          co_return (co_await source.Stat({.key = name})).and_then([&](const SourceObject& blob) {
+            return remove_blob(name, blob.size);
+          });
         });
   }
   const auto remove_listed = [&](std::vector<SourceObject> page) -> Task<Status> {
     for (const SourceObject& blob : page) {
-      directory.name_hashes.erase(ComputeHash64(AsBytes(blob.key)));
+      if (Status status = remove_blob(blob.key, blob.size); !status) co_return status;
     }
     co_return {};
   };
   const Status status = co_await ForEachSourcePage(source, prefix, remove_listed);
-  if (!status || directory.name_hashes.empty()) co_return status;
+  if (!status || directory.min_sizes.empty()) co_return status;
   co_return MakeError(ErrorCode::kNotFound, "{} of {} blobs below {:?} do not exist",
-                      directory.name_hashes.size(), blob_count, prefix);
+                      directory.min_sizes.size(), blob_count, prefix);
 }
 
 }  // namespace tidepool

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -11,22 +11,22 @@
 
 namespace tidepool {
 
-// Checks that the source holds a set of blobs. It keeps about 10 bytes a blob, and needs one
-// listing page per 1,000 blobs of a directory. Not thread-safe.
+// Checks that the source holds a set of blobs, none of them truncated. It keeps about 20 bytes a
+// blob, and needs one listing page per 1,000 blobs of a directory. Not thread-safe.
 class BlobAudit {
  public:
-  void AddBlob(const std::string& name);
+  void AddBlob(const std::string& name, uint64_t min_size);
   // Adds every blob that the manifest at `root` references.
   Task<Status> AddManifest(PageLoader loader, ManifestRoot root);
 
   // Counts the added blobs of `attempt`. Call it before CheckBlobsExist.
   [[nodiscard]] uint64_t CountBlobs(std::string_view attempt) const;
-  // Fails with kNotFound if a blob is missing. Call it once.
+  // Fails with kNotFound if a blob is missing or truncated. Call it once.
   Task<Status> CheckBlobsExist(SourceStore& source);
 
  private:
   struct Directory {
-    boost::unordered_flat_set<uint64_t> name_hashes;
+    boost::unordered_flat_map<uint64_t, uint64_t> min_sizes;  // By the hash of the name.
     std::vector<std::string> first_names;
   };
 

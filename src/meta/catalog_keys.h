@@ -16,6 +16,7 @@ inline constexpr const char* kAbsentKey = "tidepool/absent";  // Never written.
 inline constexpr const char* kSourceIdentityKey = "tidepool/source-identity";
 inline constexpr const char* kMetadataAddressesKey = "tidepool/metadata-addresses";
 inline constexpr const char* kAdoptionKey = "tidepool/adoption";
+inline constexpr const char* kRecoveryHeartbeatKey = "tidepool/recovery-heartbeat";
 inline constexpr const char* kMemberHeadKey = "tidepool/member-head";
 
 // Each function returns the prefix of its keys if the last argument is omitted.

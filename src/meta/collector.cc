@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/base64.h"
+#include "base/log.h"
 #include "format/blob_name.h"
 #include "format/manifest_walk.h"
 #include "meta/attempt_directory.h"
@@ -378,7 +379,7 @@ Task<Status> Collector::WritePlanRecords(Plan& plan) {
   co_return status;
 }
 
-Task<Status> Collector::DeleteGarbage(const Plan& plan, CollectionMode mode,
+Task<Status> Collector::DeleteGarbage(Plan& plan, CollectionMode mode,
                                       wire::CollectReplyT& report) {
   MarkSet marks(context_.config.gc_memory / sizeof(uint64_t));
   Status status;
@@ -400,14 +401,27 @@ Task<Status> Collector::DeleteGarbage(const Plan& plan, CollectionMode mode,
   co_return status;
 }
 
-Task<Status> Collector::MarkBlobs(const Plan& plan, MarkSet& marks) {
-  ManifestWalker walker(context_.MakeBoundedPageLoader(), std::bind_front(&MarkSet::Mark, &marks));
+Task<Status> Collector::MarkBlobs(Plan& plan, MarkSet& marks) {
+  ManifestWalker walker(context_.MakeBoundedPageLoader(),
+                        [&](const std::string& name, uint64_t) { marks.Mark(name); });
   for (const VersionRecord& version : plan.state->GetRecords<VersionRecord>()) {
     if (version.IsTombstone() || plan.versions.contains(version.number)) continue;
     // Before the adoption, no blob that an inherited version references is owned.
     if (!plan.ownership->OwnsVersion(version)) continue;
     const Status status = co_await walker.Walk(DecodeBase64(version.manifest_root_base64));
     if (status) continue;
+    // Its reader may have cached the lost pages. They reference only inherited blobs.
+    if (!status.error().IsRetryable() && version.state == VersionState::kDeleted &&
+        IsInherited(context_.epoch(), version)) {
+      LogWarning(
+          "a pinned, deleted version is unreadable, so collection keeps its dataset's inherited "
+          "blobs",
+          {{"dataset", plan.state->name},
+           {"version", version.number},
+           {"cause", status.error().message}});
+      plan.has_marked_inherited_blobs = false;
+      continue;
+    }
     // Incomplete marks never sweep, but a retry succeeds if another collector removed the version.
     const Result<DatasetStatePtr> state = co_await context_.datasets.ReadState(plan.state->name);
     if (!state) co_return std::unexpected(state.error());
@@ -422,7 +436,8 @@ Task<Status> Collector::MarkBlobs(const Plan& plan, MarkSet& marks) {
 }
 
 Task<Status> Collector::MarkUnadoptedBlobs(const Plan& plan, MarkSet& marks) {
-  ManifestWalker walker(context_.MakeBoundedPageLoader(), std::bind_front(&MarkSet::Mark, &marks));
+  ManifestWalker walker(context_.MakeBoundedPageLoader(),
+                        [&](const std::string& name, uint64_t) { marks.Mark(name); });
   for (const VersionRecord& version : plan.state->GetRecords<VersionRecord>()) {
     if (version.IsTombstone() || plan.ownership->OwnsVersion(version) ||
         plan.unadopted_versions.contains(version.number))
@@ -442,8 +457,11 @@ Task<Status> Collector::SweepBlobs(const Plan& plan, std::string only_attempt, c
     // A rollback can reopen an aborted draft until the source has its record.
     const bool is_open =
         draft != nullptr && !draft->IsTombstone() && !plan.attempts.contains(attempt);
-    return is_open || HasBegunSince(*plan.state, current, epoch_number, attempt) ||
-           !IsBlobName(blob.key) || !marks.IsGarbage(blob.key);
+    const bool may_be_unmarked =
+        !plan.has_marked_inherited_blobs && !IsOwnAttempt(context_.epoch(), attempt);
+    return is_open || may_be_unmarked ||
+           HasBegunSince(*plan.state, current, epoch_number, attempt) || !IsBlobName(blob.key) ||
+           !marks.IsGarbage(blob.key);
   };
   const auto report_if_unowned = [&](const SourceObject& blob) {
     const std::string_view attempt = GetBlobAttempt(blob.key);

@@ -51,6 +51,7 @@ class Collector {
     std::set<std::string> attempts;
     Status postponement;  // kStorageFull if a full source leaves a part to the next collection.
     bool needs_stamp = false;
+    bool has_marked_inherited_blobs = true;  // Otherwise the sweep keeps all of them.
   };
 
   struct DraftProgress {
@@ -79,8 +80,8 @@ class Collector {
   // The stamp shows a recovery that an old first endpoint has versions whose blobs are gone. If the
   // source is full, it succeeds and leaves `plan.needs_stamp` set for a call after the sweep.
   Task<Status> WritePlanStamp(Plan& plan);
-  Task<Status> DeleteGarbage(const Plan& plan, CollectionMode mode, wire::CollectReplyT& report);
-  Task<Status> MarkBlobs(const Plan& plan, MarkSet& marks);
+  Task<Status> DeleteGarbage(Plan& plan, CollectionMode mode, wire::CollectReplyT& report);
+  Task<Status> MarkBlobs(Plan& plan, MarkSet& marks);
   // Only the report of unadopted bytes needs these marks, so an unreadable manifest is no error.
   Task<Status> MarkUnadoptedBlobs(const Plan& plan, MarkSet& marks);
   Task<Status> SweepBlobs(const Plan& plan, std::string only_attempt, const MarkSet& marks,

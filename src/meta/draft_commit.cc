@@ -274,6 +274,7 @@ void AppendVersion(DatasetTransaction& transaction, const std::string& owner,
     head.last_published_at_ms = std::max(head.last_published_at_ms, previous->published_at_ms);
   head.last_published_at_ms = std::max(head.last_published_at_ms + 1, transaction.now_ms());
   version.published_at_ms = head.last_published_at_ms;
+  version.is_indexed_after_epoch_check = true;
   head.last_version = version.number;
   version.creator = head.creator;
   transaction.PutRecord(version);
@@ -445,7 +446,7 @@ Task<Result<MergedManifest>> DraftService::BuildManifest(const std::string& data
   std::set<std::string> merge_blobs;
   const auto store_blob = [&, sink = MakeBlobSink(context_.source)](std::string name, Buffer bytes,
                                                                     ChunkKind kind) {
-    audit.AddBlob(name);
+    audit.AddBlob(name, bytes.size());
     merge_blobs.insert(name);
     return sink(std::move(name), std::move(bytes), kind);
   };

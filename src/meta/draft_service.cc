@@ -120,7 +120,7 @@ Task<bool> HasOriginalsOf(PageLoader loader, const wire::WriterRequestT& request
   std::unordered_set<Hash128> originals;
   const auto visit_imports = [&](ManifestRoot root,
                                  std::function<void(const Segment&)> visit) -> Task<Status> {
-    ManifestWalker walker(loader, [](const std::string&) {});
+    ManifestWalker walker(loader, [](const std::string&, uint64_t) {});
     walker.SetImportVisitor(std::move(visit));
     co_return co_await walker.Walk(std::move(root));
   };

@@ -16,6 +16,10 @@ constexpr int kCollectionStage = std::to_underlying(VersionState::kCollecting);
 // Earlier releases stored a collected version without an attempt for the number of a lost one.
 bool IsPlaceholder(const VersionRecord& version) { return version.attempt.empty(); }
 
+AddedRecord DescribeAddedRecord(const EpochDirectory& directory, const RecordPath& path) {
+  return {path.Format(directory.epoch), directory.entries.Contains(path)};
+}
+
 // The state of one merge. It does no I/O.
 class MergeState {
  public:
@@ -33,6 +37,10 @@ class MergeState {
     return path.kind == NamedPinRecord::kKind && directory.is_branch;
   }
 
+  void AddResetRetention(const RecordPath& path) {
+    merged_.reset_retentions.insert({path.dataset, path.kind, path.id});
+  }
+
   // Follows the calls for all later epochs. `records` are the needed ones, by dataset.
   void AddDirectory(const EpochDirectory& directory,
                     const std::vector<std::pair<std::string, DatasetRecord>>& records) {
@@ -43,9 +51,9 @@ class MergeState {
       } else if (const auto* version = std::get_if<VersionRecord>(&record)) {
         new_numbers[{dataset, version->number}] = AddVersion(directory, dataset, *version);
       } else if (const auto* retention = std::get_if<RetentionRecord>(&record)) {
-        AddRetention(dataset, *retention);
+        AddRetention(directory, dataset, *retention);
       }
-      if (directory.is_branch) uncertain_datasets_.insert(dataset);
+      if (directory.is_branch) branched_datasets_.insert(dataset);
     }
     for (const auto& [dataset, record] : records) {
       if (is_latest_ || !std::holds_alternative<NamedPinRecord>(record)) continue;
@@ -78,6 +86,10 @@ class MergeState {
       }
     }
     for (const auto& [dataset, version] : uncertain_versions_) HoldVersion(dataset, version);
+    for (const std::string& dataset : branched_datasets_) {
+      HoldSupersededVersions(dataset);
+      KeepAllVersions(dataset);
+    }
     for (const RestoredPin& pin : restored_pins_) RestorePin(pin);
     for (const std::string& dataset : uncertain_datasets_) KeepAllVersions(dataset);
     return std::move(merged_);
@@ -87,8 +99,12 @@ class MergeState {
   struct RestoredPin {
     std::string dataset;
     NamedPinRecord record;
-    std::optional<std::string> source_key;  // If an earlier epoch has it.
+    std::optional<AddedRecord> origin;  // If an earlier epoch has it.
   };
+
+  void ReportAddedRecord(const AddedRecord& record) {
+    if (!merged_.added_record || record.is_indexed) merged_.added_record = record;
+  }
 
   void PutRecord(const std::string& dataset, const DatasetRecord& record) {
     const RecordPath path = GetPathOfRecord(dataset, record);
@@ -122,19 +138,25 @@ class MergeState {
     if (const auto known = numbers_by_attempt_.find({dataset, version.attempt});
         known != numbers_by_attempt_.end() && !IsPlaceholder(version)) {
       version.number = known->second;
-      if (directory.is_branch && version.IsVisible() &&
-          !FindRecord<VersionRecord>(dataset, version.GetId())->IsVisible())
-        uncertain_versions_.emplace_back(dataset, version);
+      // Of two histories, the one in which the version is at the earlier stage decides.
+      const VersionState other_state = FindRecord<VersionRecord>(dataset, version.GetId())->state;
+      if (directory.is_branch && version.state < other_state) {
+        if (version.IsVisible()) uncertain_versions_.emplace_back(dataset, version);
+        version.state = VersionState::kDeleted;
+        PutRecord(dataset, version);
+      }
       return version.number;
     }
     if (path.stage < kCollectionStage) {
-      merged_.added_key = path.Format(directory.epoch);
+      ReportAddedRecord(DescribeAddedRecord(directory, path));
       const auto* other = FindRecord<VersionRecord>(dataset, path.id);
       const bool is_reused = other != nullptr && !IsPlaceholder(*other);
       if (is_reused) version.number = --lowest_new_number_;
       const bool was_inherited = missing_records_.Contains(path);
       // An index entry follows the check of the epoch, so without one the change may be refused.
-      if (is_reused || !(was_inherited || directory.entries.Contains(path))) {
+      const bool is_confirmed =
+          version.is_indexed_after_epoch_check && directory.entries.Contains(path);
+      if (is_reused || !(was_inherited || is_confirmed)) {
         version.state = VersionState::kDeleted;
         uncertain_versions_.emplace_back(dataset, version);
       }
@@ -149,15 +171,39 @@ class MergeState {
               const NamedPinRecord& pin) {
     const auto* other = FindRecord<NamedPinRecord>(dataset, pin.id);
     if (!pin.IsTombstone() && (other == nullptr || other->IsTombstone()))
-      restored_pins_.push_back({dataset, pin, GetRecordPath(dataset, pin).Format(directory.epoch)});
+      restored_pins_.push_back(
+          {dataset, pin, DescribeAddedRecord(directory, GetRecordPath(dataset, pin))});
     if (other == nullptr) PutRecord(dataset, pin);
   }
 
-  void AddRetention(const std::string& dataset, const RetentionRecord& retention) {
+  // Without `retention`, the later epochs have applied the setting that it had superseded.
+  void AddRetention(const EpochDirectory& directory, const std::string& dataset,
+                    const RetentionRecord& retention) {
+    const RecordPath path = GetRecordPath(dataset, retention);
     PutRecord(dataset, retention);
-    if (!missing_records_.Contains(GetRecordPath(dataset, retention)) &&
-        ListRecords<RetentionRecord>(dataset).back().sequence == retention.sequence)
-      uncertain_datasets_.insert(dataset);
+    const auto is_successor = [&](const RetentionRecord& other) {
+      return other.sequence > retention.sequence &&
+             directory.records.Contains(GetRecordPath(dataset, other));
+    };
+    const std::vector<RetentionRecord> settings = ListRecords<RetentionRecord>(dataset);
+    if (missing_records_.Contains(path) || std::ranges::any_of(settings, is_successor)) return;
+    ReportAddedRecord(DescribeAddedRecord(directory, path));
+    if (settings.back().sequence == retention.sequence) uncertain_datasets_.insert(dataset);
+    for (const VersionRecord& version : ListRecords<VersionRecord>(dataset)) {
+      if (version.state == VersionState::kDeleted && version.delete_request_id.empty() &&
+          !directory.records.Contains(GetRecordPath(dataset, version)))
+        uncertain_versions_.emplace_back(dataset, version);
+    }
+  }
+
+  // The ranges of two histories are in random order, and `latest` must be the last commit.
+  void HoldSupersededVersions(const std::string& dataset) {
+    int64_t last_published_at_ms = 0;
+    for (const VersionRecord& version : ListRecords<VersionRecord>(dataset)) {
+      if (!version.IsVisible()) continue;
+      if (version.published_at_ms < last_published_at_ms) HoldVersion(dataset, version);
+      last_published_at_ms = std::max(last_published_at_ms, version.published_at_ms);
+    }
   }
 
   // A lost deletion or release does not apply, because the pin or commit that preceded it may be
@@ -165,7 +211,7 @@ class MergeState {
   void ReplaceLostRecord(const RecordPath& path) {
     if (path.kind == RetentionRecord::kKind) {
       // Only the setting that keeps all versions cannot delete more than the lost one.
-      PutRecord(path.dataset, RetentionRecord{.sequence = ParseDecimal(path.id).value_or(0)});
+      ResetRetention(path.dataset, ParseDecimal(path.id).value_or(0));
     } else if (path.kind == NamedPinRecord::kKind) {
       if (const auto* pin = FindRecord<NamedPinRecord>(path.dataset, path.id))
         restored_pins_.push_back({path.dataset, *pin});
@@ -203,14 +249,20 @@ class MergeState {
     } else if (std::ranges::any_of(ListRecords<NamedPinRecord>(restored.dataset), has_same_name)) {
       pin.name = "recovered-" + pin.id;
     }
-    if (restored.source_key && !pin.IsTombstone()) merged_.added_key = restored.source_key;
+    if (restored.origin && !pin.IsTombstone()) ReportAddedRecord(*restored.origin);
     PutRecord(restored.dataset, pin);
   }
 
   void KeepAllVersions(const std::string& dataset) {
     const std::vector<RetentionRecord> settings = ListRecords<RetentionRecord>(dataset);
-    if (!settings.empty())
-      PutRecord(dataset, RetentionRecord{.sequence = settings.back().sequence});
+    if (!settings.empty() && settings.back().retain_count != 0)
+      ResetRetention(dataset, settings.back().sequence);
+  }
+
+  void ResetRetention(const std::string& dataset, uint64_t sequence) {
+    const RetentionRecord retention{.sequence = sequence};
+    PutRecord(dataset, retention);
+    AddResetRetention(GetRecordPath(dataset, retention));
   }
 
   uint64_t epoch_number_;
@@ -225,6 +277,7 @@ class MergeState {
   std::vector<std::pair<std::string, VersionRecord>> uncertain_versions_;  // With their datasets.
   std::vector<RestoredPin> restored_pins_;
   std::set<std::string> uncertain_datasets_;
+  std::set<std::string> branched_datasets_;
 };
 
 }  // namespace
@@ -254,7 +307,7 @@ Task<Result<MergedRecords>> EpochMerger::Merge(std::span<const EpochDirectory> d
       const Result<VerifiedRecord> verified = co_await ReadVerifiedRecord(
           source_, directory.epoch, path,
           is_latest && catalog != nullptr ? catalog->GetState(path.dataset) : nullptr);
-      if (verified) records_by_key_.emplace(key, verified->record);
+      if (verified) records_by_key_.emplace(key, *verified);
       // A failed recovery deletes its copies, and a later epoch's copy replaces a damaged record.
       const bool is_dispensable =
           (GetErrorCode(verified) == ErrorCode::kNotFound && directory.epoch.number == 0) ||
@@ -267,21 +320,23 @@ Task<Result<MergedRecords>> EpochMerger::Merge(std::span<const EpochDirectory> d
     std::vector<std::pair<std::string, DatasetRecord>> records;
     for (const RecordPath& path : paths) {
       const auto entry = records_by_key_.find(path.Format(directory.epoch));
-      if (entry != records_by_key_.end()) records.emplace_back(path.dataset, entry->second);
+      if (entry == records_by_key_.end()) continue;
+      records.emplace_back(path.dataset, entry->second.record);
+      if (entry->second.is_reset) state.AddResetRetention(path);
     }
     state.AddDirectory(directory, records);
   }
   co_return std::move(state).Finish();
 }
 
-Task<Result<std::optional<std::string>>> FindUnmergedRecord(SourceStore& source,
+Task<Result<std::optional<AddedRecord>>> FindUnmergedRecord(SourceStore& source,
                                                             const EpochRecord& epoch) {
   const auto directories = co_await ListEpochDirectories(source, epoch);
   if (!directories) co_return std::unexpected(directories.error());
   const EpochRecord next_epoch{.number = epoch.number + 1, .first_version = kMaxSequenceNumber};
   EpochMerger merger(source);
   co_return (co_await merger.Merge(*directories, next_epoch, nullptr))
-      .transform([](const MergedRecords& merged) { return merged.added_key; });
+      .transform([](const MergedRecords& merged) { return merged.added_record; });
 }
 
 }  // namespace tidepool

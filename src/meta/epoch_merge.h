@@ -8,6 +8,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 
@@ -17,13 +18,20 @@
 
 namespace tidepool {
 
+// An uncollected version, an active pin or a retention that only an earlier epoch has.
+struct AddedRecord {
+  std::string key;  // In the source.
+  // Without an index entry, it may be of a change that a recovery has interrupted.
+  bool is_indexed = false;
+};
+
 struct MergedRecords {
   // A later stage counts too.
   [[nodiscard]] bool Contains(const RecordPath& path) const;
 
   std::map<RecordId, DatasetRecord> records;
-  // The source key of an uncollected version or an active pin that the first directory lacks.
-  std::optional<std::string> added_key;
+  std::set<RecordId> reset_retentions;      // They have become `--keep all`.
+  std::optional<AddedRecord> added_record;  // Any one, but an indexed one if that exists.
 };
 
 RecordPath GetPathOfRecord(const std::string& dataset, const DatasetRecord& record);
@@ -40,12 +48,11 @@ class EpochMerger {
 
  private:
   SourceStore& source_;
-  std::map<std::string, DatasetRecord> records_by_key_;
+  std::map<std::string, VerifiedRecord> records_by_key_;
 };
 
-// Returns the key of an uncollected version or an active pin that `recover --accept-loss` would add
-// to `epoch`.
-Task<Result<std::optional<std::string>>> FindUnmergedRecord(SourceStore& source,
+// Returns a record that `recover --accept-loss` would add to `epoch`.
+Task<Result<std::optional<AddedRecord>>> FindUnmergedRecord(SourceStore& source,
                                                             const EpochRecord& epoch);
 
 }  // namespace tidepool

@@ -84,6 +84,24 @@ class EpochMergeTest : public ClusterTest {
     return plan.version.draft;
   }
 
+  // Builds an incremental backup that has continued after a restore, and merges it.
+  void MergeTwoHistories(const std::function<void()>& run_abandoned,
+                         const std::function<void()>& run_current) {
+    const Objects snapshot = ReadObjects();
+    run_abandoned();
+    LoseCatalog();
+    const Objects abandoned = ReadObjects();
+    for (const std::string& key : abandoned | std::views::keys) Require(source->Delete(key));
+    WriteObjects(snapshot);
+    ASSERT_THAT(StartAndRecover(/*accepts_loss=*/false), IsOk());
+    run_current();
+    LoseCatalog();
+    const Objects current = ReadObjects();
+    WriteObjects(abandoned);
+    WriteObjects(current);
+    MergeEpochs();
+  }
+
   uint64_t GetRetainCount() { return Require(second.ListDatasets()).at(0).retain_count; }
 
   // Stores a record of `epoch` and its index entry, as an earlier release has.
@@ -118,7 +136,9 @@ TEST_F(EpochMergeTest, LateRecordsReturnWithoutDisplacingAVersion) {
   Require(second.CreatePin(kDataset, number, "run"));
   Require(second.SetRetention(kDataset, 3));
   WriteObjects(late);
-  EXPECT_THAT(Run(second.AdoptInheritedData(ReadEpoch().id)), FailsWith(ErrorCode::kConflict));
+  const Status refused = Run(second.AdoptInheritedData(ReadEpoch().id));
+  ASSERT_THAT(refused, FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(refused.error().message, testing::Not(HasSubstr("delete it")));
   MergeEpochs();
   Collect();
   EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2, 3, number));
@@ -245,11 +265,135 @@ TEST_F(EpochMergeTest, AbandonedEpochWithAHigherNumberRemovesNothing) {
   EXPECT_THAT(Require(second.GetClusterStatus()).awaited_hosts, ElementsAre("unknown-holders"));
   LoseCatalog();
   ASSERT_THAT(StartAndRecover(/*accepts_loss=*/false), IsOk());
-  EXPECT_THAT(ListVersionNumbers(), UnorderedElementsAre(abandoned_number, number));
+  ASSERT_GT(abandoned_number, number);
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(number));
   EXPECT_THAT(ListNamedPins(),
               UnorderedElementsAre(Pair("run", 1), Pair(StartsWith("recovered-"), 1),
-                                   Pair(StartsWith("recovered-"), 2)));
+                                   Pair(StartsWith("recovered-"), 2),
+                                   Pair(StartsWith("recovered-"), abandoned_number)));
   EXPECT_EQ(ReadDraftOfPin("run"), "a");
+}
+
+TEST_F(EpochMergeTest, CollectionInOneHistoryReleasesNoPinOfTheOther) {
+  MergeTwoHistories(
+      [&] {
+        Delete(1);
+        Collect();
+        for (int count = 0; count < 2; ++count) Require(second.Recover());
+      },
+      [&] {
+        Require(second.CreatePin(kDataset, 1, "run"));
+        Delete(1);
+      });
+  Require(second.ReleaseHost("unknown-holders", /*only_if_awaited=*/true));
+  Collect();
+  EXPECT_THAT(ListNamedPins(), ElementsAre(Pair("run", 1)));
+  EXPECT_EQ(ReadDraftOfPin("run"), "a");
+  EXPECT_EQ(GetRetainCount(), 0);
+}
+
+TEST_F(EpochMergeTest, LatestOfTwoHistoriesIsTheLastCommit) {
+  uint64_t abandoned_number = 0;
+  uint64_t number = 0;
+  MergeTwoHistories(
+      [&] {
+        for (int count = 0; count < 12; ++count) Require(second.Recover());
+        abandoned_number = Publish("abandoned");
+      },
+      [&] { number = Publish("current"); });
+  ASSERT_GT(abandoned_number, number);
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2, number));
+  ASSERT_THAT(ListNamedPins(), ElementsAre(Pair(StartsWith("recovered-"), abandoned_number)));
+  EXPECT_EQ(ReadDraftOfPin(ListNamedPins().front().first), "abandoned");
+}
+
+TEST_F(EpochMergeTest, LateRetentionKeepsTheVersionsThatItsPredecessorHasDeleted) {
+  Require(second.SetRetention(kDataset, 1));
+  const Objects late = WithholdChange([&] { Require(second.SetRetention(kDataset, 3)); });
+  ASSERT_THAT(StartAndRecover(/*accepts_loss=*/false), IsOk());
+  const uint64_t number = Publish("c");
+  ASSERT_THAT(ListVersionNumbers(), ElementsAre(number));
+  WriteObjects(late);
+  EXPECT_THAT(Run(second.AdoptInheritedData(ReadEpoch().id)), FailsWith(ErrorCode::kConflict));
+
+  EXPECT_THAT(Require(second.Recover(/*accepts_loss=*/true)).reset_retention_datasets,
+              ElementsAre(kDataset));
+  EXPECT_EQ(Collect().version_count, 1);
+  ASSERT_THAT(ListNamedPins(), ElementsAre(Pair(StartsWith("recovered-"), 2)));
+  EXPECT_EQ(ReadDraftOfPin(ListNamedPins().front().first), "b");
+  EXPECT_THAT(Require(second.Recover(/*accepts_loss=*/true)).reset_retention_datasets, IsEmpty());
+}
+
+TEST_F(EpochMergeTest, IndexEntryOfAnEarlierReleaseDoesNotMakeAVersionVisible) {
+  const Objects late = WithholdChange([&] { Publish("refused"); });
+  const EpochRecord first_epoch = ReadEpoch();
+  ASSERT_THAT(StartAndRecover(/*accepts_loss=*/false), IsOk());
+  for (const auto& [key, bytes] : late) {
+    if (!key.contains("/versions/")) continue;
+    VersionRecord version = DecodeSourceRecord<VersionRecord>(AsString(bytes.span())).value();
+    version.is_indexed_after_epoch_check = false;
+    WriteVersion(first_epoch, version);
+  }
+  MergeEpochs();
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2));
+  EXPECT_THAT(ListNamedPins(), ElementsAre(Pair(StartsWith("recovered-"), 3)));
+}
+
+TEST_F(EpochMergeTest, LatePinStopsTheAdoption) {
+  const Objects late = WithholdChange([&] { Require(second.CreatePin(kDataset, 1, "run")); });
+  ASSERT_THAT(StartAndRecover(/*accepts_loss=*/false), IsOk());
+  WriteObjects(late);
+  EXPECT_THAT(Run(second.AdoptInheritedData(ReadEpoch().id)), FailsWith(ErrorCode::kConflict));
+}
+
+TEST_F(EpochMergeTest, CatalogRestoresEveryFieldOfALostEpochRecord) {
+  Require(second.Recover());
+  const EpochRecord epoch = ReadEpoch();
+  Require(source->Delete(GetEpochPath(epoch.number)));
+  Require(second.Recover(/*accepts_loss=*/true));
+  EXPECT_EQ(Require(ReadSourceRecord<EpochRecord>(*source, GetEpochPath(epoch.number))), epoch);
+}
+
+TEST_F(EpochMergeTest, BackfillOfAReplacedEpochIndexesNoLateRecord) {
+  const EpochRecord epoch = ReadEpoch();
+  MemoryCatalogServer old_etcd;
+  old_etcd.Restart(etcd.data);
+  Require(second.Recover());
+  const VersionRecord late{.number = 3, .state = VersionState::kLive};
+  Require(WriteSourceRecord(*source, GetRecordPath(kDataset, late).Format(epoch), late));
+  const std::string prefix = std::format("control/index/{}-", epoch.number);
+  const std::vector<std::string> entries = Require(ListSourceKeys(*source, prefix));
+  ASSERT_THAT(entries, testing::Not(IsEmpty()));
+
+  MemoryCatalog client_catalog(metas[0].process, old_etcd);
+  RosterStore roster(*source);
+  EpochCatalog catalog(client_catalog, *source, roster, {ClusterState::kReady, epoch});
+  EXPECT_FALSE(Run(IndexEpoch(*source, catalog, DatasetCache(catalog))).has_value());
+  EXPECT_EQ(Require(ListSourceKeys(*source, prefix)), entries);
+}
+
+TEST_F(EpochMergeTest, RecordThatArrivesDuringTheMergeLeavesNoDeletionInTheNewEpoch) {
+  Require(second.Recover());
+  simulator.RunFor(10s);
+  const RecordPath path =
+      GetRecordPath(kDataset, VersionRecord{.number = 2, .state = VersionState::kLive});
+  const std::string late_key = path.Format(ReadEpoch());
+  const Buffer late_record = Require(source->Get(late_key));
+  for (const std::string& key : ReadObjects() | std::views::keys) {
+    if (key == late_key || key.contains("+versions+" + path.id)) Require(source->Delete(key));
+  }
+  metas[1].breakpoint.held_key_part = "control/roster/";  // It separates the two listings.
+  const auto recovery = Start(second.Recover(/*accepts_loss=*/true));
+  simulator.RunFor(1s);
+  ASSERT_THAT(ReadObjects(), testing::Contains(testing::Key(testing::EndsWith(path.id + ".3"))));
+  WriteObjects({{late_key, late_record}});
+  metas[1].breakpoint.held_key_part.clear();
+  metas[1].breakpoint.Resume();
+  ASSERT_THAT(Await(recovery), IsOk());
+
+  Require(second.Recover());
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2));
+  EXPECT_THAT(ListPins(), IsEmpty());
 }
 
 TEST(EpochMergeRaceTest, MergePublishesNoCommitThatWasRefused) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "meta/meta_testing.h"
 
 namespace tidepool {
@@ -92,6 +94,19 @@ TEST_F(LostPinTest, ReaderReplacesALostReplacement) {
   EXPECT_THAT(ListPins(), IsEmpty());
 }
 
+TEST_F(LostPinTest, OnlyAHandleFromAfterTheReplacementOpensTheDeletedVersion) {
+  LoseCatalogAndNodeState();
+  EndWaitAndCollect();
+  const auto open_copy = [&](const std::string& pin) {
+    return Run(AddReader(host, 101).Open({.dataset = kDataset, .version = 1, .parent_pin = pin}));
+  };
+  const std::string* replacement = plan.pin_replacement->FindNewestPin();
+  ASSERT_NE(replacement, nullptr);
+  EXPECT_THAT(open_copy(*replacement), IsOk());
+  // A known issue.
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(open_copy(plan.pin), IsOk()), "deleted");
+}
+
 TEST_F(LostPinTest, OutageOfTheNodeAloneCreatesNoPin) {
   host.StopNode();
   simulator.RunFor(1min);
@@ -105,6 +120,18 @@ TEST_F(LostPinTest, ReleasedPinIsNotReplaced) {
   Require(client.ReleaseHost("host"));
   simulator.RunFor(1min);
   EXPECT_THAT(ListPins(), IsEmpty());
+}
+
+TEST_F(ClusterTest, OpenFailsIfItsNamedPinHasACollectedVersion) {
+  Publish("a");
+  Require(client.CreatePin(kDataset, 1, "run"));
+  const EpochRecord epoch = Require(ReadCurrentEpoch(*source)).value_or(EpochRecord{});
+  const VersionRecord collected{.number = 1, .state = VersionState::kCollecting};
+  Require(WriteSourceRecord(*source, GetRecordPath(kDataset, collected).Format(epoch), collected));
+  Require(client.Recover());
+
+  EXPECT_THAT(Run(WithTimeout(simulator.clock(), 5s, client.Open({kDataset, 1, "run"}))),
+              FailsWith(ErrorCode::kNotFound));
 }
 
 }  // namespace

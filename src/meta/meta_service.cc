@@ -12,6 +12,7 @@
 #include "meta/epoch_directory.h"
 #include "meta/epoch_services.h"
 #include "meta/recovery.h"
+#include "meta/recovery_heartbeat.h"
 #include "meta/request_guard.h"
 #include "meta/retention.h"
 #include "tidepool/dataset_path.h"
@@ -41,8 +42,12 @@ Task<Status> RefreshDatasets(DatasetCache& cache) {
 
 // Returns whether the reply says what is newest, or what exists. A change needs no lease, because
 // it is acknowledged only after a read of the roster.
-bool NeedsLease(Method method, const auto& /*request*/) {
-  return method == kListDatasets.GetId() || method == kListVersions.GetId();
+bool NeedsLease(Method method, const auto& /*request*/) { return method == kListDatasets.GetId(); }
+
+// The counters alone are lower bounds, which only make a later change conditional.
+bool NeedsLease(Method method, const wire::DatasetRequestT& request) {
+  return method == kListVersions.GetId() &&
+         (!request.omits_versions || request.lists_open_drafts || !request.draft.empty());
 }
 
 bool NeedsLease(Method /*method*/, const wire::PinGroupT& open) {
@@ -230,6 +235,8 @@ Task<Result<wire::RecoverReplyT>> MetaService::HandleRecover(wire::RecoverReques
                                                              const PeerIdentity& peer) {
   // A call's first request only asks for the epoch.
   if (request.epoch_number == 0) {
+    // Otherwise it would abort the running recovery, and restart its wait.
+    co_await WaitForRecoveryInProgress(runtime_.clock(), *catalog_);
     const auto epoch = (co_await ReadCurrentEpoch(*source_)).value_or(std::nullopt);
     if (epoch) {
       RosterStore roster(*source_);
@@ -283,6 +290,8 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus(bool is_compact
     if (epoch.error().code != ErrorCode::kConflict) co_return std::unexpected(epoch.error());
     status.needs_recovery = epoch.error().message != kOldSourceMessage;
     if (!status.needs_recovery) status.problems.push_back(epoch.error().message);
+    if (co_await IsRecoveryInProgress(runtime_.clock(), *catalog_))
+      status.problems.emplace_back(kRecoveryInProgressMessage);
     co_return status;
   }
   // The status is needed most while etcd members or the source are down, which fails these steps.
@@ -389,8 +398,11 @@ Task<> MetaService::FollowEpochs() {
       const Status measured = co_await space.MeasureUsage();
       if (measured && space.usage().has_alarm) std::ignore = co_await space.MaintainSpace();
     }
-    if (error.code == ErrorCode::kConflict && error.message != kOldSourceMessage)
+    if (error.code == ErrorCode::kConflict && error.message != kOldSourceMessage) {
       error.message += kRecoveryInstruction;
+      if (co_await IsRecoveryInProgress(runtime_.clock(), *catalog_))
+        error.message = kRecoveryInProgressMessage;
+    }
     if (error.message != startup_error_.message)
       LogWarning("not serving", {{"reason", error.message}});
     startup_error_ = std::move(error);

@@ -216,8 +216,9 @@ class TestCluster {
   // Returns whether every blob that the manifest references exists.
   bool IsIntact(const ManifestRoot& root) {
     std::set<std::string> referenced;
-    const Status status = Run(WalkManifestBlobs(
-        MakePageLoader(*source), root, [&](const std::string& name) { referenced.insert(name); }));
+    const Status status =
+        Run(WalkManifestBlobs(MakePageLoader(*source), root,
+                              [&](const std::string& name, uint64_t) { referenced.insert(name); }));
     return status && !referenced.empty() && std::ranges::includes(ListBlobs(), referenced);
   }
 

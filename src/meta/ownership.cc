@@ -19,9 +19,10 @@ bool IsInherited(const EpochRecord& epoch, const VersionRecord& version) {
   return !version.attempt.empty() && !IsOwnAttempt(epoch, version.attempt);
 }
 
-Ownership::Ownership(EpochRecord epoch, const AdoptionRecord& adoption) : epoch_(std::move(epoch)) {
-  if (adoption.epoch_id == epoch_.id) adopted_suffixes_ = adoption.attempt_suffixes;
-}
+Ownership::Ownership(EpochRecord epoch, const AdoptionRecord& adoption)
+    : epoch_(std::move(epoch)),
+      has_adopted_(adoption.epoch_id == epoch_.id),
+      adopted_suffixes_(adoption.attempt_suffixes) {}
 
 bool Ownership::OwnsVersion(const VersionRecord& version) const {
   return !NeedsAdoption() || !IsInherited(epoch_, version);
@@ -29,9 +30,9 @@ bool Ownership::OwnsVersion(const VersionRecord& version) const {
 
 bool Ownership::OwnsAttempt(std::string_view attempt) const {
   if (IsOwnAttempt(epoch_, attempt)) return true;
-  if (!adopted_suffixes_ || !CanAdopt(attempt)) return false;
+  if (!has_adopted_ || !CanAdopt(attempt)) return false;
   const auto is_adopted = [&](std::string_view suffix) {
-    return std::ranges::binary_search(*adopted_suffixes_, suffix);
+    return std::ranges::binary_search(adopted_suffixes_, suffix);
   };
   return is_adopted("") || is_adopted(attempt.substr(attempt.size() - kAttemptSuffixLength));
 }

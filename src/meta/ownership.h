@@ -4,9 +4,9 @@
 // endpoints. A recovered catalog therefore does not prove that an inherited blob is garbage.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "meta/catalog.h"
 #include "meta/records.h"
@@ -25,7 +25,7 @@ class Ownership {
  public:
   Ownership(EpochRecord epoch, const AdoptionRecord& adoption);
 
-  [[nodiscard]] bool NeedsAdoption() const { return epoch_.IsRecovered() && !adopted_suffixes_; }
+  [[nodiscard]] bool NeedsAdoption() const { return epoch_.IsRecovered() && !has_adopted_; }
   [[nodiscard]] bool OwnsVersion(const VersionRecord& version) const;
   [[nodiscard]] bool OwnsAttempt(std::string_view attempt) const;
   // Returns whether an adoption would include the blobs of `attempt`. The first epoch inherits
@@ -34,7 +34,8 @@ class Ownership {
 
  private:
   EpochRecord epoch_;
-  std::optional<std::vector<std::string>> adopted_suffixes_;  // Sorted.
+  bool has_adopted_;
+  std::vector<std::string> adopted_suffixes_;  // Sorted.
 };
 
 Task<Result<Ownership>> ReadOwnership(Catalog& catalog, EpochRecord epoch);

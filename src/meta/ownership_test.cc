@@ -228,5 +228,27 @@ TEST_F(OwnershipTest, AdoptionIsRefusedWhileAVisibleOrPinnedVersionLacksABlob) {
   EXPECT_THAT(ListBlobs(), IsEmpty());
 }
 
+TEST_F(OwnershipTest, HeldVersionWithALostManifestKeepsOnlyTheInheritedBlobs) {
+  const DraftInfo draft = Require(second.BeginDraft({.dataset = kDataset}));
+  Require(second.FinishWriter(kDataset, draft.attempt, "main", WriteFragment(draft, "a", 20'000)));
+  Require(second.Commit(kDataset, draft.attempt, {"main"}));
+  const ReadPlan plan = Require(client.Open({kDataset}));
+  Delete(1);
+  Require(client.Recover());
+  const ManifestPagePtr root = ManifestPage::ParseRoot(plan.manifest_root).value();
+  Require(source->Delete(root->children().front().reference.blob));
+  const std::vector<std::string> inherited_blobs = ListBlobs();
+  ASSERT_THAT(inherited_blobs, testing::Not(IsEmpty()));
+  Delete(Publish("new"));
+  simulator.RunFor(15s);
+
+  EXPECT_EQ(Collect().version_count, 1);
+  EXPECT_EQ(ListBlobs(), inherited_blobs);
+
+  Require(client.Close(kDataset, plan.pin));
+  Collect();
+  EXPECT_THAT(ListBlobs(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace tidepool

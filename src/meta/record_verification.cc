@@ -34,21 +34,18 @@ std::optional<RetentionRecord> FindCatalogCopy(const DatasetState& state, const 
   return retention;
 }
 
-// A damaged version or pin is inherited, so it frees nothing.
-template <typename Record>
-Record MakeHarmless(Record record, const RecordPath& /*path*/) {
-  return record;
-}
+// Returns whether it has changed the record. A damaged version or pin is inherited, so it frees
+// nothing.
+bool MakeHarmless(const auto& /*record*/, const RecordPath& /*path*/) { return false; }
 
 // A damaged count would also delete the versions that follow the recovery.
-template <>
-RetentionRecord MakeHarmless(RetentionRecord retention, const RecordPath& path) {
+bool MakeHarmless(RetentionRecord& retention, const RecordPath& path) {
   LogWarning(
       "a retention record has no checksum and no copy in the catalog, so it becomes "
       "`--keep all`; if it is the dataset's newest, run `tidepool retention` again",
       {{"dataset", path.dataset}, {"retain_count", retention.retain_count}});
   retention.retain_count = 0;
-  return retention;
+  return true;
 }
 
 template <typename Record>
@@ -57,12 +54,18 @@ Result<VerifiedRecord> VerifyRecord(std::string_view json, const RecordPath& pat
   Result<Record> record = DecodeSourceRecord<Record>(json);
   if (!record) return std::unexpected(record.error());
   const bool has_checksum = HasRecordChecksum(json);
+  bool is_reset = false;
   if (!has_checksum) {
     const std::optional<Record> copy =
         state == nullptr ? std::nullopt : FindCatalogCopy<Record>(*state, path);
-    record = copy ? *copy : MakeHarmless(*record, path);
+    if (copy) {
+      record = *copy;
+    } else {
+      is_reset = MakeHarmless(*record, path);
+    }
   }
-  if (GetRecordPath(path.dataset, *record) == path) return VerifiedRecord{*record, has_checksum};
+  if (GetRecordPath(path.dataset, *record) == path)
+    return VerifiedRecord{*record, has_checksum, is_reset};
   return MakeError(ErrorCode::kMalformedData,
                    "the record does not match its path: restore it from a backup");
 }

@@ -18,6 +18,7 @@ using DatasetRecord = std::variant<VersionRecord, NamedPinRecord, RetentionRecor
 struct VerifiedRecord {
   DatasetRecord record;
   bool has_checksum = false;
+  bool is_reset = false;  // It is a retention that has become `--keep all`.
 };
 
 // Returns the path of the last stage of each DatasetRecord.

@@ -47,7 +47,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VersionRecord, number, state, at
                                                 total_bytes, is_checkpoint, published_at_ms,
                                                 delete_request_id, late_pin_count, round_id,
                                                 is_partial, creator, stamp, token, is_token_stamped,
-                                                has_random_token)
+                                                has_random_token, is_indexed_after_epoch_check)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DraftRecord, attempt, state, name, token,
                                                 base_version, is_checkpoint, created_at_ms,
                                                 abort_reason, owner, expected_version,

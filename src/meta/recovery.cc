@@ -120,8 +120,12 @@ class CatalogBuilder {
   void BuildEntries() {
     for (const auto& [id, copy] : copies_.records)
       std::visit([&](const auto& record) { AddRecord(id.front(), record); }, copy);
-    for (const auto& [dataset, head] : heads_)
+    for (const auto& [dataset, head] : heads_) {
       entries_.push_back({GetDatasetHeadKey(dataset), EncodeRecord(head)});
+      if (copies_.reset_retentions.contains(
+              {dataset, std::string(RetentionRecord::kKind), head.retention.GetId()}))
+        report_.reset_retention_datasets.push_back(dataset);
+    }
     entries_.push_back({kMemberHeadKey, EncodeRecord(MakeInitialMemberHead(new_epoch_.number))});
     // Written last, because it declares the catalog complete.
     entries_.push_back(
@@ -481,7 +485,8 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   if (status) status = co_await builder.ListOldRecords();
   if (status) status = co_await builder.CopyRecords();
   if (!status) co_return std::unexpected(status.error());
-  co_await takeover.WaitForLeases(roster.current().header);
+  TaskGroup heartbeats;
+  co_await takeover.WaitForLeases(roster.current().header, heartbeats);
   builder.BuildEntries();
   for (const auto chunk : builder.entries() | std::views::chunk(kMaxKeysPerTransaction)) {
     reply = co_await new_catalog.Execute({.puts = std::ranges::to<std::vector>(chunk)});

@@ -112,7 +112,7 @@ TEST_F(RecoveryTest, RebuildsEverythingAcknowledgedFromAnEmptyCatalog) {
   for (int repetition = 0; repetition < 2; ++repetition) {
     etcd.data = {};
     ExpectCollectionToBeRefused();
-    EXPECT_THAT(Require(client.Recover()), testing::FieldsAre(1, 2, 1));
+    EXPECT_THAT(Require(client.Recover()), testing::FieldsAre(1, 2, 1, testing::IsEmpty()));
     EXPECT_THAT(ListVersionNumbers(), ElementsAre(2, 3));
   }
   EXPECT_THAT(ListPins(), ElementsAre(Field(&PinInfo::name, "kept")));

@@ -1,4 +1,7 @@
+#include <gtest/gtest-spi.h>
+
 #include "meta/meta_testing.h"
+#include "meta/roster.h"
 
 namespace tidepool {
 namespace {
@@ -191,6 +194,52 @@ TEST_F(SourceLeaseTest, SuspensionOfTheMachineEndsTheLease) {
   suspended_time = 2min;
   EXPECT_THAT(Run(short_timeout_client.ListVersions(kDataset)), FailsWith(ErrorCode::kUnavailable));
   node.service.reset();
+}
+
+TEST_F(SourceLeaseTest, HighestNumberNeedsNoLease) {
+  SetSourceSilent(true);
+  simulator.RunFor(3min);
+  EXPECT_EQ(Run(short_timeout_client.GetHighestNumber(kDataset)), 1);
+  EXPECT_THAT(Run(short_timeout_client.ListDrafts(kDataset)), FailsWith(ErrorCode::kUnavailable));
+}
+
+TEST_F(SourceLeaseTest, EveryNodeReportsAWaitingRecoveryAndASecondOneDoesNotRestartIt) {
+  etcd.Restart({});
+  const auto recovery = Start(first.Recover());
+  simulator.RunFor(100s);
+  for (MetaClient* observer : {&first, &second}) {
+    EXPECT_THAT(Require(observer->GetClusterStatus()).problems,
+                testing::ElementsAre(HasSubstr("a recovery is in progress")));
+  }
+  const Result<ReadPlan> plan = Run(short_timeout_client.Open({kDataset}));
+  ASSERT_THAT(plan, FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(plan.error().message, HasSubstr("a recovery is in progress"));
+
+  EXPECT_LT(MeasureRecovery(second), 1min);
+  EXPECT_THAT(Await(recovery), IsOk());
+}
+
+TEST_F(SourceLeaseTest, InterruptedRecoveryIsNotReportedAsInProgress) {
+  etcd.Restart({});
+  std::ignore = Run(WithTimeout(other_process.clock(), 20s, first.Recover()));
+  StartMeta(0);
+  simulator.RunFor(10s);
+  const ClusterStatus status = Require(second.GetClusterStatus());
+  EXPECT_TRUE(status.needs_recovery);
+  EXPECT_THAT(status.problems, testing::IsEmpty());
+}
+
+// A known issue. The nodes of 1f1213b record no lease, and a recovery cannot reach their etcd here.
+TEST_F(SourceLeaseTest, IsolatedClusterWithoutALeaseGivesAStaleAnswer) {
+  SetSourceSilent(true);
+  RosterStore roster(*source);
+  Require(roster.Refresh());
+  Require(roster.Update([](Roster& next) { return std::exchange(next.header.lease_ms, 0) != 0; }));
+  StartOtherMeta(2s);
+  Require(other_client.Recover());
+  Require(other_client.DeleteVersion(kDataset, 1));
+  const auto versions = Run(short_timeout_client.ListVersions(kDataset));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(versions, FailsWith(ErrorCode::kUnavailable)), "versions");
 }
 
 }  // namespace

@@ -61,7 +61,8 @@ Task<bool> SweepFilter::IsClean(const DatasetState& state, NameSetDigest blobs) 
 
   MarkSet marks(std::max<size_t>(
       kMinMarkCapacity, context_.config.gc_memory / sizeof(uint64_t) / kDatasetConcurrency));
-  ManifestWalker walker(context_.MakeBoundedPageLoader(), std::bind_front(&MarkSet::Mark, &marks));
+  ManifestWalker walker(context_.MakeBoundedPageLoader(),
+                        [&](const std::string& name, uint64_t) { marks.Mark(name); });
   for (const VersionRecord& version : state.GetRecords<VersionRecord>()) {
     if (version.state >= VersionState::kCollecting) continue;
     // The sweep reports the error.

@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "meta/catalog_keys.h"
+#include "meta/recovery_heartbeat.h"
 #include "meta/source_lease.h"
 #include "meta/source_stamps.h"
 
@@ -144,7 +145,7 @@ Task<Status> Takeover::RequestEndpoints(bool is_serving) const {
   co_return co_await ForEachConcurrently(endpoint_count, endpoint_count, request_endpoint);
 }
 
-Task<> Takeover::WaitForLeases(wire::RosterT roster) const {
+Task<> Takeover::WaitForLeases(wire::RosterT roster, TaskGroup& heartbeats) const {
   // The usual reason for a recovery is that the earlier etcd is lost.
   if (roster.lease_ms == 0) {
     std::ignore = co_await WithTimeout(runtime.clock(), kTakeoverTimeout,
@@ -154,6 +155,7 @@ Task<> Takeover::WaitForLeases(wire::RosterT roster) const {
   if (wait == 0s) co_return;
   LogInfo("the recovery waits for the leases of the earlier etcd's metadata nodes",
           {{"wait", FormatDuration(wait)}});
+  heartbeats.Spawn(WriteRecoveryHeartbeats(runtime.clock(), catalog));
   co_await runtime.clock().Sleep(wait);
 }
 

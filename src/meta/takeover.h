@@ -6,6 +6,7 @@
 // the roster, and the new cluster awaits its sessions.
 #pragma once
 
+#include "base/task_group.h"
 #include "io/clock.h"
 #include "meta/epoch_catalog.h"
 #include "meta/meta_config.h"
@@ -26,8 +27,9 @@ struct Takeover {
   // `catalog` is the only catalog of `epoch`, so only the endpoints of other epochs are requested.
   [[nodiscard]] Task<Status> RequestEndpoints(bool is_serving) const;
   // Follows the claim of the next epoch in `roster`. Afterwards, no metadata node of another etcd
-  // answers `latest` or a listing: see source_lease.h.
-  [[nodiscard]] Task<> WaitForLeases(wire::RosterT roster) const;
+  // answers `latest` or a listing: see source_lease.h. If it waits, it spawns
+  // WriteRecoveryHeartbeats in `heartbeats`.
+  [[nodiscard]] Task<> WaitForLeases(wire::RosterT roster, TaskGroup& heartbeats) const;
   // Fails with kConflict if an endpoint was last used with another first endpoint and catalog, as
   // is the original's endpoint in the table of a staging copy. The owner need not be running.
   [[nodiscard]] Task<Status> CheckEndpointsMatch() const;

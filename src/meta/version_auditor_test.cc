@@ -117,5 +117,35 @@ TEST(VersionAuditorRaceTest, DeletionAtAnyStepOfAnOpenExposesNoUnreadableVersion
   }
 }
 
+// An interrupted copy leaves such a blob. Small versions are audited by Stat, others by a listing.
+TEST(TruncatedBlobTest, AdoptionAndOpenAreRefusedUntilTheBlobIsComplete) {
+  for (const size_t writer_count : {1, 40}) {
+    TestCluster cluster;
+    const DraftInfo draft = cluster.Require(cluster.second.BeginDraft({.dataset = kDataset}));
+    std::vector<std::string> writers;
+    for (size_t index = 0; index < writer_count; ++index) {
+      const std::string& writer = writers.emplace_back(std::to_string(index));
+      cluster.Require(cluster.second.FinishWriter(kDataset, draft.attempt, writer,
+                                                  cluster.WriteFragment(draft, writer, 1)));
+    }
+    const std::vector<std::string> blobs = cluster.ListBlobs();
+    cluster.Require(cluster.second.Commit(kDataset, draft.attempt, writers));
+    for (const std::string& name : blobs) {
+      const Buffer content = cluster.Require(cluster.source->Get(name));
+      const Buffer prefix = Buffer::Copy(content.span().first(content.size() - 1));
+      cluster.Require(cluster.source->Put(name, {prefix}, {}));
+      cluster.Require(cluster.second.Recover(/*accepts_loss=*/true));
+      const std::string epoch_id = cluster.Require(cluster.second.GetClusterStatus()).epoch_id;
+      EXPECT_THAT(cluster.Run(cluster.second.AdoptInheritedData(epoch_id)),
+                  FailsWith(ErrorCode::kConflict));
+      EXPECT_FALSE(cluster.IsReadable(1));
+
+      cluster.Require(cluster.source->Put(name, {content}, {}));
+      cluster.Adopt(cluster.second);
+      EXPECT_TRUE(cluster.IsReadable(1));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tidepool

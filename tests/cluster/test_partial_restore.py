@@ -1,11 +1,14 @@
 """`tidepool recover` and `tidepool gc` on a source whose records are incomplete or damaged."""
 
 import json
+import multiprocessing
+import pickle
 import re
 import shutil
 
 import pytest
 
+import tidepool
 from tests.support.cluster import ADOPTING_GC, MIN_NUMBER_GAP, wait_until
 from tests.support.etcd import run_etcdctl
 from tests.support.trees import write_tree
@@ -475,11 +478,13 @@ def test_damaged_records_without_a_checksum_or_catalog_free_nothing(cluster, sou
     damage_record(source, "pins/*", '"version":1', '"version":3')
     cluster.start()
 
-    cluster.run("recover")
+    assert b"model now keeps all versions" in cluster.run("recover").stdout
 
     numbers = [cluster.publish("model", {"weights": content}) for content in (b"4", b"5")]
     wait_until(lambda: cluster.run_json("gc")["unadopted_version_count"] == 1)
     assert cluster.list_versions("model") == [2, 3, *numbers]
+    # A known issue: the damaged record equals that of a pin on model@3.
+    assert cluster.run("cat", "model/weights", "--pin", "run").stdout == b"3"
     cluster.run("pin", "create", "model@1", "rescue", "--deleted")
     assert cluster.run("cat", "model/weights", "--pin", "rescue").stdout == b"1"
 
@@ -661,3 +666,30 @@ def test_version_of_a_lost_deletion_is_readable_once_its_blobs_are_restored(
 
     shutil.copytree(tmp_path / "late", source / "datasets", dirs_exist_ok=True)
     assert cluster.run("cat", "model/weights").stdout == b"1"
+
+
+@pytest.mark.parametrize("method", ["pickle", "fork"])
+def test_copy_of_a_handle_uses_the_replacement_of_a_lost_pin(start_cluster, method):
+    cluster = start_cluster(host_count=1)
+    cluster.publish("model", {"weights": b"1"})
+    with tidepool.Client(cluster.get_client_config(0)).open("model") as version:
+        cluster.run("delete", "model@1")
+        cluster.processes["host-0"].kill()
+        for member in cluster.get_processes("etcd"):
+            member.kill()
+            shutil.rmtree(member.directory / "data")
+        cluster.start("--only", "etcd")
+        cluster.run("recover")
+        wait_until(lambda: cluster.run_json("pin", "list", "model"))
+        cluster.run("pin", "release", "--awaited", "--host", "host-0")
+
+        if method == "pickle":
+            with pickle.loads(pickle.dumps(version)) as copy:
+                assert copy.read("weights") == b"1"
+        else:
+            child = multiprocessing.get_context("fork").Process(
+                target=version.read, args=["weights"]
+            )
+            child.start()
+            child.join()
+            assert child.exitcode == 0
