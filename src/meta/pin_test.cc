@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "control/meta_channel.h"
 #include "meta/catalog_keys.h"
 #include "meta/epoch_services.h"
@@ -168,6 +170,15 @@ TEST_F(CopiedStateTest, CopyOfAStoppedNodeWithAnotherUuidLeavesStalePins) {
   EXPECT_EQ(Collect().version_count, 0);
   Require(client.ReleaseHost("host"));
   EXPECT_EQ(Collect().version_count, 1);
+}
+
+// A known issue: the copy has the state and the identity that the machine has after a reboot.
+TEST_F(CopiedStateTest, CopyOfAStoppedNodeWithTheSameUuidEqualsAReboot) {
+  host.StopNode();
+  RemoveClient(reader);  // It is paused, so it replaces no pin.
+  StartCopy("host:7000");
+  const uint64_t collected_count = Collect().version_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(collected_count, 0), "collected_count");
 }
 
 TEST_F(CopiedStateTest, CopyOfAStoppedNodeWithoutAReadableUuidLeavesStalePins) {
