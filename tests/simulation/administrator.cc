@@ -7,7 +7,7 @@ namespace tidepool::simulation {
 Task<Status> AdoptInheritedData(Oracle& oracle, MetaClient& meta, std::string epoch_id) {
   const Status status = co_await meta.AdoptInheritedData(epoch_id);
   if (status || !status.error().message.contains("cannot adopt")) co_return status;
-  if (status.error().message.contains("the catalog lacks")) {
+  if (status.error().message.contains("no index entry")) {
     oracle.RecordEvent("adoption_refused", status.error().message);
   } else {
     oracle.ReportViolation(status.error().message);
