@@ -82,8 +82,23 @@ The other faults were wrong readings of the second rule.
   reload did. Before the first reload the two make the same calls. Continuing the state repeats nothing for either, so that case continues, and keeps an expected failure.
 
 A random search then ran 123 new configurations on both versions, and resumed 732 checkpoints. Seven configurations had an inexact resume. One was that data module.
-Six call `set_epoch` in `on_train_epoch_end`, which follows the recorded point and does not run again. 1f1213b has that fault too. It is open, with an expected failure.
+Six call `set_epoch` in `on_train_epoch_end`, which follows the recorded point and does not run again. 1f1213b has that fault too.
 
 Under DDP with unequal batch counts, a save at an epoch's end gives a Gloo timeout, also at 1f1213b: rank 0 waits in the backward pass of its extra step, which the other rank never runs.
+
+## A declaration between two epochs
+
+The point is recorded at the last batch, and `ModelCheckpoint` saves after the module's `on_train_epoch_end`. So even a default checkpoint lacked that hook's
+`set_epoch` or `load_state_dict`. A save now adds the pending declaration, and a resume applies it before it selects the epoch. Uninterrupted runs are unchanged.
+Of 144 programs (6 calls, 4 kinds of reload, 3 loaders, 2 epoch lengths), 76 had an inexact resume, and none that was exact has become inexact.
+Two cases remain, each with an expected failure in `test_trainer_epoch_hooks.py`. A call in `on_train_epoch_start` avoids both.
+
+| Checkpoint | Why it has no fix |
+|---|---|
+| Saved before the call, as in the last batch | Programs with and without the call save the same file, and Lightning does not run the hook on a resume. In the control, PyTorch's sampler also gets another order |
+| Saved directly before the first reload (50 of the 144) | Only a loader of the same dataset inherits a declaration, and a program that creates a new dataset has made the same calls so far. The resume ignores it, as before. Later checkpoints record what the latest reload kept |
+
+A refusal would follow the first kind of checkpoint, and stop correct programs that never resume from one. Passing declarations to a new dataset's loader would
+end the second case, but change the order of uninterrupted runs. My first version took every reloaded loader for a new object, and refused a rewind of a reused one as outdated.
 
 The tests of these rules ran with Lightning 2.5.6 and 2.6.6.

@@ -28,6 +28,10 @@ class ResumePoint(NamedTuple):
     has_loaded_states: Sequence[bool] = ()  # No step has followed the program's `load_state_dict`.
     # False if the latest reload has shown that the program passes no state to a new loader.
     continues_states: Sequence[bool] = ()
+    # What `set_epoch` or `load_state_dict` has declared since the last batch of the epoch.
+    declarations: Sequence[dict[str, Any] | None] = ()
+    # What the latest reload kept: the "loader", only its "dataset", or neither.
+    reused_objects: Sequence[str | None] = ()
     # The later batches whose gradients were only accumulated, which a checkpoint does not store.
     accumulated_batch_count: int = 0
     has_fetched_batch: bool = False  # Without `cursors`: the states are one batch after this point.

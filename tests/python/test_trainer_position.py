@@ -392,29 +392,6 @@ def test_restored_state_does_not_finish_an_epoch_that_has_begun(version, epochs,
     assert fit_model(callbacks=saver) == fit_model(path) == epochs[0]
 
 
-EPOCH_END_SELECTION = pytest.mark.xfail(
-    reason="the checkpoint lacks the selection, and a resume does not run that hook again",
-    raises=AssertionError,
-    strict=True,
-)
-
-
-@pytest.mark.parametrize(
-    "hook_name",
-    ["on_train_epoch_start", pytest.param("on_train_epoch_end", marks=EPOCH_END_SELECTION)],
-)
-def test_epoch_that_a_hook_selects_resumes(version, epochs, tmp_path, hook_name):
-    def fit_model(checkpoint_path=None, **options):
-        loader, model = create_loader(version), RecordingModel()
-        setattr(model, hook_name, lambda: loader.set_epoch(5))
-        trainer = create_trainer(tmp_path, max_epochs=2, **options)
-        trainer.fit(model, loader, ckpt_path=checkpoint_path)
-        return model.batches
-
-    batches = fit_model(callbacks=save_each_step(tmp_path, paths := []))
-    assert fit_model(paths[7]) == batches[8:] == epochs[5]
-
-
 def test_checkpoint_of_another_loader_selects_the_trainers_epoch(version, epochs, tmp_path):
     samples = torch.utils.data.DataLoader(TokenWindowDataset(version, 1).get_samples(), 4)
     trainer = create_trainer(tmp_path, callbacks=save_each_step(tmp_path, paths := []))
