@@ -97,6 +97,7 @@ TEST_F(LostPinTest, ReaderReplacesALostReplacement) {
 TEST_F(LostPinTest, OnlyAHandleFromAfterTheReplacementOpensTheDeletedVersion) {
   LoseCatalogAndNodeState();
   EndWaitAndCollect();
+  simulator.RunFor(3s);  // The other metadata node polls the roster, and sees the end of the wait.
   const auto open_copy = [&](const std::string& pin) {
     return Run(AddReader(host, 101).Open({.dataset = kDataset, .version = 1, .parent_pin = pin}));
   };
