@@ -56,6 +56,12 @@ bool NeedsLease(Method /*method*/, const wire::PinGroupT& open) {
 
 bool NeedsLease(Method /*method*/, const wire::PinQueryT& query) { return query.name.empty(); }
 
+// A cluster that has taken over may have created the version or the pin that an open names.
+Task<Status> RequireLeaseIfNotFound(SourceLease& lease, Method method, Status outcome) {
+  if (method != kOpenVersion.GetId() || GetErrorCode(outcome) != ErrorCode::kNotFound) co_return {};
+  co_return co_await lease.Require();
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<MetaService>>> MetaService::Start(Runtime& runtime, MetaConfig config,
@@ -142,10 +148,8 @@ void MetaService::RegisterEpochMethod(ControlMethod<Request, Reply> method, Comp
             allowed = co_await services->context.lease.Require();
           if (allowed) {
             reply = co_await invoke(*services, std::move(request), peer);
-            // A cluster that has taken over may have created the version or the pin.
-            if (method.GetId() == kOpenVersion.GetId() &&
-                GetErrorCode(reply) == ErrorCode::kNotFound)
-              allowed = co_await services->context.lease.Require();
+            allowed = co_await RequireLeaseIfNotFound(services->context.lease, method.GetId(),
+                                                      DiscardValue(reply));
           }
           if (!allowed) reply = std::unexpected(allowed.error());
           guard.Finish(reply);
