@@ -86,6 +86,13 @@ Six call `set_epoch` in `on_train_epoch_end`, which follows the recorded point a
 
 Under DDP with unequal batch counts, a save at an epoch's end gives a Gloo timeout, also at 1f1213b: rank 0 waits in the backward pass of its extra step, which the other rank never runs.
 
+A second test found two more faults with `dataloader_iter`. `test_trainer_fetching_steps.py` has both.
+
+| Case | Fault | Change |
+|---|---|---|
+| The iterator's `StopIteration` ends a step | No `on_train_batch_end` follows, so a wrapper repeated that step's batches, and was then refused | The epoch's end counts them, and records the last batch unless gradients are pending |
+| A resume within an epoch | Lightning restores its fetcher's count from the steps, so combined loaders delivered extra batches | The point has the difference, which the resume adds |
+
 ## A declaration between two epochs
 
 The point is recorded at the last batch, and `ModelCheckpoint` saves after the module's `on_train_epoch_end`. So even a default checkpoint lacked that hook's

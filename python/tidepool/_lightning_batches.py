@@ -47,6 +47,24 @@ class BatchCounter:
         is_reading_ahead = fetcher.length is None and not (fetcher.batches or fetcher.done)
         return int(is_reading_ahead and fetcher.fetched > 0)
 
+    def count_extra_batches(self) -> int:
+        """Return the epoch's batches from `dataloader_iter`, minus its steps."""
+        if not hasattr(fetcher := self._loop._data_fetcher, "iterator_wrapper"):
+            return 0
+        return int(fetcher.fetched - self._batch_progress.current.ready)
+
+    def restore_extra_batches(self, count: int) -> None:
+        """Correct the fetcher's count, to which a resumed epoch adds one batch for each step."""
+        self._loop._data_fetcher.fetched += count
+
+    def has_step_ended_epoch(self) -> bool:
+        """Return whether the end of `dataloader_iter` has ended a step before its last hook."""
+        fetcher, steps = self._loop._data_fetcher, self._batch_progress.current
+        epochs = self._loop.epoch_progress.current
+        is_step_open = self.is_step_counted() and steps.ready > steps.processed
+        has_ended = hasattr(fetcher, "iterator_wrapper") and fetcher.done
+        return bool(has_ended and is_step_open and epochs.processed > epochs.completed)
+
     def list_cycled_indexes(self) -> list[int]:
         """Return the loaders that Lightning has restarted for the only batch of this step."""
         fetcher = self._loop._data_fetcher

@@ -20,6 +20,7 @@ class ResumePoint(NamedTuple):
     is_in_epoch: bool = False  # After a change of the layout, `batch_count` can be 0 in an epoch.
     batch_count: int = 0
     is_last_batch: bool = False
+    extra_batch_count: int = 0  # What `dataloader_iter` has delivered beyond one batch a step.
     # One item for each loader. A checkpoint may lack any of these.
     cursors: Sequence[list[int]] = ()
     layouts: Sequence[list[int]] = ()  # The world size and the batch size.
