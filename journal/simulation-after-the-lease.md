@@ -26,3 +26,9 @@ without the collector's own report. The first cluster's nodes have no such check
 
 In 8 of 1,000 seeds, an open missed an acknowledged version. A cluster that was cut off from a takeover answered `not_found` for a number that its
 successor had published, because opens by number needed no lease. An open that finds nothing now needs it.
+
+## Numbered regression seeds
+
+A model-run audit found that the four seeds which once replaced the source's disk (17 times in all) no longer did, because the new
+draws shifted every run. They still passed. `SingleFaultTest` now names its fault, and asserts that a disk was replaced. It is not
+shown to replay the original interleavings, which `source_identity_test.cc` and `rollback_test.cc` force.

@@ -219,7 +219,7 @@ enum class Scope : uint8_t {
 };
 
 struct FaultKind {
-  const char* name;
+  std::string_view name;
   Scope scope;
   Task<> (Fault::*inject)();
 };
@@ -293,11 +293,12 @@ Task<> InjectFault(Cluster& cluster, Oracle& oracle, FaultKind kind) {
   co_await (fault.*kind.inject)();
 }
 
-}  // namespace
+FaultKind FindFaultKind(std::string_view name) {
+  return kFaultKinds.at(std::ranges::find(kFaultKinds, name, &FaultKind::name) -
+                        kFaultKinds.begin());
+}
 
-Task<> InjectFaults(Cluster& cluster, Oracle& oracle, Duration duration) {
-  Clock& clock = cluster.simulator.clock();
-  Random& random = cluster.simulator.random();
+std::vector<FaultKind> DrawFaultKinds(Random& random) {
   const bool may_delay_reads = DrawBoolean(random, 0.65);
   const double kind_probability = DrawLogUniform(random, 0.1, 1);
   std::vector<FaultKind> kinds;
@@ -321,7 +322,17 @@ Task<> InjectFaults(Cluster& cluster, Oracle& oracle, Duration duration) {
     DrawBoolean(random, 0.3) ? std::erase_if(kinds, replaces_catalog)
                              : std::erase_if(kinds, replaces_disk);
   }
+  return kinds;
+}
 
+}  // namespace
+
+Task<> InjectFaults(Cluster& cluster, Oracle& oracle, Duration duration,
+                    std::string_view fault_name) {
+  Clock& clock = cluster.simulator.clock();
+  Random& random = cluster.simulator.random();
+  const std::vector<FaultKind> kinds =
+      fault_name.empty() ? DrawFaultKinds(random) : std::vector{FindFaultKind(fault_name)};
   const Duration max_interval = DrawDuration(random, 4s, 20s);
   const TimePoint end = clock.Now() + duration;
   TaskGroup faults;

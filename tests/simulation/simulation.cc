@@ -140,13 +140,13 @@ void RunFinalChecks(Cluster& cluster, Oracle& oracle) {
 
 }  // namespace
 
-SimulationReport RunSimulation(uint64_t seed) {
+SimulationReport RunSimulation(uint64_t seed, std::string_view fault_name) {
   Simulator simulator(seed);
   std::optional<Cluster> cluster;
   Oracle oracle(simulator.clock(), [&] { return cluster->ListBlobs(); });
   cluster.emplace(simulator);
   AddClients(*cluster, oracle);
-  simulator.Run(InjectFaults(*cluster, oracle, kFaultPhaseDuration));
+  simulator.Run(InjectFaults(*cluster, oracle, kFaultPhaseDuration, fault_name));
   oracle.RecordEvent("faults_repaired");
   simulator.Run(oracle.WaitForPendingReads());
   RunFinalChecks(*cluster, oracle);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace tidepool::simulation {
@@ -14,7 +15,8 @@ struct SimulationReport {
 };
 
 // Runs a cluster with clients and faults, repairs it, cuts the power of every machine, and then
-// verifies every version and that collection frees every blob. The report is a function of `seed`.
-SimulationReport RunSimulation(uint64_t seed);
+// verifies every version and that collection frees every blob. The report is a function of the
+// arguments. `fault_name`, unless it is empty, names the only kind of fault to inject.
+SimulationReport RunSimulation(uint64_t seed, std::string_view fault_name = {});
 
 }  // namespace tidepool::simulation

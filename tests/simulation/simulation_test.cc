@@ -15,11 +15,24 @@ TEST_P(SimulationTest, KeepsEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SimulationTest, ::testing::Range(0, 48));
-// These replace the source's disk within 20 ms of a commit's acknowledgement.
-INSTANTIATE_TEST_SUITE_P(DiskReplacements, SimulationTest,
-                         ::testing::Values(1026, 1108, 4903, 7739));
-// This restarts etcd on an older disk between the two transactions of a deletion.
-INSTANTIATE_TEST_SUITE_P(CatalogRollbacks, SimulationTest, ::testing::Values(4465));
+
+// These name their fault, because any new random draw changes the faults that a seed selects.
+class SingleFaultTest : public ::testing::TestWithParam<int> {};
+
+// The disk is replaced within milliseconds of a change's acknowledgement.
+TEST_P(SingleFaultTest, DiskReplacementsKeepEveryPromise) {
+  SimulationReport report = RunSimulation(GetParam(), "replace_source_disk");
+  EXPECT_THAT(report.violations, ::testing::IsEmpty());
+  EXPECT_GT(report.event_counts["source_disk_replaced"], 0);
+}
+
+TEST_P(SingleFaultTest, CatalogRollbacksKeepEveryPromise) {
+  SimulationReport report = RunSimulation(GetParam(), "lose_unobserved_writes");
+  EXPECT_THAT(report.violations, ::testing::IsEmpty());
+  EXPECT_GT(report.event_counts["fault"], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SingleFaultTest, ::testing::Values(1026, 1108, 4465, 4903, 7739));
 
 TEST(SimulationReplayTest, EqualSeedsGiveEqualRuns) {
   const SimulationReport first = RunSimulation(100);
