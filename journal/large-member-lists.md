@@ -62,6 +62,11 @@ sorts its placement for each new list: a departure and a return together cost a 
 - I expected the interval alone to reach the target. The scan for idle sessions took 17% of what remained.
 - At first, a member that was not yet listed got early replies, and did not count for the interval. In a join of 32,768 their heartbeats starved the
   writes that would list them, for 215 s. It now takes 47 s. The one run at 16,384 with that change was slower, 53 s against 33 s, and I did not find out why.
+- Incremental updates for clients assumed that a number names one list. A rollback of the catalog reuses numbers: a node went from list 5
+  back to 3, and once it passed 5, its client received only the later changes. With equal member counts it kept the wrong members. 1f1213b
+  hid that, because any changed description sent the whole list. A node now accepts no number as a base that it had reached before the rollback,
+  so its clients get whole lists until they are past it. This was shown with `MemberCache` alone, not on a cluster. A client whose lost list
+  is newer than any that its node's process had is still detected only by the counts. That needs a hash of the list in the request, which was not built.
 
 ## Upgrade
 

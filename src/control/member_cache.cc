@@ -98,7 +98,11 @@ bool MemberCache::ApplyUpdate(wire::MemberUpdateT update) {
   }
 
   if (update.base_number == 0 || changes_.size() > members.size() + kMaxRemovedMemberCount) {
-    min_base_number_ = update.number;
+    // After a rollback, other caches may hold a different list under any number that this one had.
+    const bool is_other_cluster = !cluster_id_.empty() && update.cluster_id != cluster_id_;
+    min_base_number_ = is_other_cluster
+                           ? update.number
+                           : std::max({update.number, list_->number + 1, min_base_number_});
     changes_.clear();
   } else {
     RecordAvailabilityChanges(list);

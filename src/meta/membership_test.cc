@@ -206,6 +206,20 @@ TEST_F(LargeMembershipTest, HostJoinsAListThatExceedsAFrame) {
               testing::EndsWith("upgrade it"));
 }
 
+TEST_F(LargeMembershipTest, HeartbeatHasAtMost256Addresses) {
+  connections.emplace_back(process, Security{});
+  Member member{.name = "wide"};
+  const auto send_heartbeat = [&] {
+    return CallMetadataNode(kHeartbeat, {.member = SerializeToString(EncodeMember(member))});
+  };
+  for (int port = 7000; port < 7256; ++port) member.addresses.Append(std::format("wide:{}", port));
+  EXPECT_TRUE(send_heartbeat());
+  member.addresses.Append("wide:7256");
+  const Result<Message> reply = send_heartbeat();
+  ASSERT_FALSE(reply);
+  EXPECT_THAT(reply.error().message, testing::HasSubstr("1 to 256 addresses, not 257"));
+}
+
 TEST_F(LargeMembershipTest, OnlyCallersOfAnEarlierReleaseReceiveEveryAddress) {
   AddMembers(50, /*is_compact=*/false);
   AddMembers(50);
@@ -329,6 +343,35 @@ TEST(MemberCacheTest, ServesTheChangesOfSeveralUpdatesIncludingRemovals) {
   update_node({encode_member("b")});
   EXPECT_EQ(refresh_client(), 1);
   EXPECT_EQ(refresh_client(), 0);
+}
+
+TEST(MemberCacheTest, ClientConvergesOnTheListOfItsNodeAfterARollback) {
+  const auto encode_member = [](const std::string& name) {
+    return EncodeMember({.name = name, .addresses = {name + ":7000"}});
+  };
+  MemberCache node;
+  MemberCache client;
+  const auto refresh_client = [&] {
+    auto update =
+        *Deserialize<wire::MemberUpdateT>(node.GetSerializedUpdate(client.MakeRequest()).span());
+    client.ApplyUpdate(update);
+    return update.base_number;
+  };
+  node.ApplyUpdate({.cluster_id = "cluster", .number = 5, .members = {encode_member("lost")}});
+  refresh_client();
+  node.Invalidate();
+  // The second whole list must not make the node forget the rollback.
+  for (const uint64_t number : {2, 3}) {
+    ASSERT_TRUE(node.ApplyUpdate(
+        {.cluster_id = "cluster", .number = number, .members = {encode_member("restored")}}));
+  }
+  for (uint64_t number = 4; number <= 7; ++number) {
+    ASSERT_TRUE(node.ApplyUpdate(
+        {.cluster_id = "cluster", .number = number, .base_number = number - 1, .member_count = 1}));
+    EXPECT_EQ(refresh_client(), number <= 6 ? 0 : 6);
+  }
+  EXPECT_EQ(client.list()->number, 7);
+  EXPECT_EQ(client.list()->members, node.list()->members);
 }
 
 TEST(MemberCacheTest, UpdateOfADifferentListLeadsToARequestForTheWholeList) {
