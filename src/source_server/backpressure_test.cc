@@ -133,16 +133,23 @@ TEST_F(BackpressureTest, TenfoldOverloadDelaysReadsAndRefusesPublishes) {
 }
 
 TEST_F(BackpressureTest, WritesOfOneJobLeaveSlotsForAnother) {
-  SharedLimiter shared_limiter({.max_pending_requests = 8192});
-  const auto admit_writes = [&](uint64_t job_id) {
+  const auto admit_writes = [&](SharedLimiter& shared_limiter, uint64_t job_id) {
     int admitted_count = 0;
     while (shared_limiter.AdmitRequest({.priority = Priority::kPublish, .job_id = job_id},
                                        simulator_.clock().Now(), simulator_.random()))
       ++admitted_count;
     return admitted_count;
   };
-  EXPECT_EQ(admit_writes(1), 1821);
-  EXPECT_EQ(admit_writes(2), 202);
+  SharedLimiter default_limiter({.max_pending_requests = 8192});
+  EXPECT_EQ(admit_writes(default_limiter, 1), 1821);
+  EXPECT_EQ(admit_writes(default_limiter, 2), 202);
+  for (size_t max_pending_requests = 1; max_pending_requests <= 64; ++max_pending_requests) {
+    SCOPED_TRACE(max_pending_requests);
+    SharedLimiter small_limiter({.max_pending_requests = max_pending_requests});
+    EXPECT_GT(admit_writes(small_limiter, 1), 0);
+    // A limit of 4 or less has a single write slot.
+    EXPECT_EQ(admit_writes(small_limiter, 2) > 0, max_pending_requests > 4);
+  }
 }
 
 TEST_F(BackpressureTest, ClientsSlowDownBeforeTheyAreRefused) {

@@ -1,5 +1,6 @@
 #include "source_server/shared_limiter.h"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -58,9 +59,10 @@ bool SharedLimiter::HasCapacityFor(const Urgency& urgency, TimePoint now,
   if (urgency.priority == Priority::kPublish) {
     // A client can delay its responses for as long as it likes, so they keep no write out.
     const int64_t busy_count = counters_.pending_count.value() - counters_.sending_count.value();
-    // The writers of one draft could win every free slot, so a job leaves an eighth of its count
-    // free for other drafts and for the records of the metadata nodes.
-    const auto reserved_count = static_cast<int64_t>(job_pending_count / 8);
+    // The writers of one draft could win every free slot, so a job leaves an eighth of its count,
+    // and at least one slot, free for other drafts and for the records of the metadata nodes.
+    const auto reserved_count =
+        static_cast<int64_t>(job_pending_count == 0 ? 0 : std::max(job_pending_count / 8, 1UZ));
     return std::cmp_less(4 * (busy_count + reserved_count), max_pending_count);
   }
   if (urgency.IsEarly(now)) return 4 * pending_count < max_pending_count;
