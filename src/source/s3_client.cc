@@ -59,20 +59,23 @@ Task<Result<HttpResponse>> S3Client::Send(S3Operation operation) {
 }
 
 Task<Result<HttpResponseStream>> S3Client::OpenStream(S3Operation operation) {
-  for (bool is_first_attempt = true;; is_first_attempt = false) {
+  for (bool may_replace_credentials = true;;) {
     const auto credentials = co_await credentials_->GetCredentials();
     if (!credentials) co_return std::unexpected(credentials.error());
     const WallTime signing_time = GetSigningTime();
     auto response = co_await SendSigned(operation, *credentials, signing_time);
     if (!response) co_return ConvertTransportError(response.error());
     if (response->status() < 300) co_return response;
+    // RFC 9110 10.1.1: a server that does not support `Expect` answers with status 417.
+    if (response->status() == 417 && std::exchange(operation.send_options.expects_continue, false))
+      continue;
     auto get_error = operation.method == "HEAD" && IsAmbiguousHeadError(*response, signing_time)
                          ? FetchHeadError(operation, *credentials)
                          : ReadError(*response, signing_time);
     const Result<S3Error> cause = co_await get_error;
     if (!cause) co_return std::unexpected(cause.error());
     const S3Error& error = *cause;
-    if (is_first_attempt && MayRejectCredentials(error)) {
+    if (std::exchange(may_replace_credentials, false) && MayRejectCredentials(error)) {
       const Result<bool> is_replaced = co_await credentials_->ReplaceCredentials(*credentials);
       if (!is_replaced) co_return AddContext(is_replaced.error(), error.ToError().message);
       if (*is_replaced) continue;

@@ -70,3 +70,44 @@ def test_writers_wait_for_a_busy_s3_store_and_do_not_probe_it(start_cluster, min
         save_checkpoint(cluster)
     assert len(refused_paths) > len(NAMES)
     assert len(probe_paths) < len(NAMES) / 4
+
+
+def test_upload_is_repeated_without_expect_after_status_417(start_cluster, minio):
+    statuses = []
+
+    def refuse_first_upload_and_expect(request):
+        if "expect" in request.headers:
+            statuses.append(417)
+            return 417, "ExpectationFailed"
+        if request.command == "PUT" and len(request.body) >= len(CONTENT) and not statuses:
+            statuses.append(503)
+            return 503, "SlowDown"
+        return None
+
+    with run_s3_proxy(minio, refuse_first_upload_and_expect) as environment:
+        source = f"s3://{create_public_bucket(minio)}"
+        cluster = start_cluster("--source", source, host_count=0, environment=environment)
+        assert cluster.publish("model", {"weights": CONTENT}) == 1
+        report = cluster.run_json("verify", "model")
+    assert (report["object_count"], report["damaged_count"]) == (1, 0)
+    assert statuses[:2] == [503, 417]
+
+
+def test_writer_with_its_own_location_probes_the_store(start_cluster, minio):
+    probe_paths = []
+
+    def record_probe(request):
+        if request.path.endswith(".checksum-probe"):
+            probe_paths.append(request.path)
+
+    with run_s3_proxy(minio, record_probe) as environment:
+        source = f"s3://{create_public_bucket(minio)}"
+        cluster = start_cluster("--source", source, host_count=0, environment=environment)
+        cluster.publish("first", {"weights": CONTENT})
+        probe_paths.clear()
+        cluster.publish("second", {"weights": CONTENT})
+        assert not probe_paths
+        with cluster.client_config.open("a") as file:
+            file.write(f'\n[source]\nurl = "{source}"\n')
+        cluster.publish("third", {"weights": CONTENT})
+        assert probe_paths
