@@ -88,6 +88,21 @@ TEST_F(RpcTest, UnaryReplySpansFramesUpToItsLimit) {
   EXPECT_THAT(fetch_reply().error().message, testing::HasSubstr("exceeds the limit of 268435456"));
 }
 
+TEST_F(RpcTest, ClientRefusesAUnaryReplyAboveItsLimit) {
+  // A stream handler is not subject to the server's check of the reply size.
+  constexpr Method kStreamFullFrames{4};
+  server_->RegisterStream(kStreamFullFrames, kAllRoles, [](ServerCall& call) -> Task<Status> {
+    const Message frame{Buffer::FromString(std::string(kMaxMessageHeaderSize, 'x'))};
+    for (size_t size = 0; size <= kMaxUnaryReplyHeaderSize; size += frame.size())
+      co_await call.Send(frame);
+    co_return Status{};
+  });
+  const Result<Message> reply =
+      simulator_.Run(client_.CallUnary(kAddress, kStreamFullFrames, {}, 1min));
+  ASSERT_FALSE(reply);
+  EXPECT_THAT(reply.error().message, testing::HasSubstr("exceeds the limit of 268435456"));
+}
+
 TEST_F(RpcTest, DeliversRepliesBeforeTheError) {
   ClientCall call = client_.StartCall(kAddress, kStreamPayloads, {});
   for (int index = 0; index < kPayloadCount; ++index) {
