@@ -81,3 +81,23 @@ requests a second, and all metadata nodes together 7,000.
   dead connection is replaced only 15 s after the draft's last progress, or after 320 s.
 - The longer backoff made a stopped source fail after 44 s, because the identity check before a retry began its own 30 s later. That
   check now ends with the upload's deadline.
+- I assumed that an endpoint honors or ignores `Expect`. A proxy may answer 417, which was a permanent error, so one 503 failed the
+  publish. The request is now repeated at once without the header. The client does not remember that: for the minute after a refusal, each
+  upload costs such an endpoint one more request, and a refused one sends its content.
+- The reserve of an eighth rounded to 0 below 8 requests, and its only test used the default limit. With `max_pending_requests` of 32, a
+  one-byte publish failed during a save of 96 writers. The reserve is now at least one slot, and the test covers every limit up to 64. With
+  a limit of 5 to 8, a draft that is alone therefore has one slot instead of two.
+
+## Time until `tidepool publish` fails
+
+The manual gave `retry_timeout`, but with the defaults the command took 60 s after `tidepool source` was killed, 71 s after it was paused,
+and 75 to 85 s after MinIO was paused. 1f1213b took 61, 81 and 70 to 72 s. Varying `metadata_timeout`, with a `retry_timeout` of 10 s, showed the cause
+(one run each):
+
+| `metadata_timeout` | Source killed | Source paused |
+|---|--:|--:|
+| 3 s | 13.0 s | 23.8 s |
+| 20 s | 30.0 s | 40.9 s |
+
+The command aborts its draft, and the abort is retried until it is recorded in the source. Silence takes another 11 s to become the first
+failure. The further 4 to 14 s with MinIO were not traced. Only the manual changed.
