@@ -1,6 +1,7 @@
 """The removal of a whole zarr array, whose files other writers of the process have read."""
 
 import contextlib
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
@@ -107,3 +108,24 @@ def test_removal_of_a_directory_protects_the_files_beside_an_array(dataset, url)
     with expect_refusal():
         fsspec.filesystem("tidepool").rm(dataset, recursive=True)
     assert read_url(path) == b"old concurrent"
+
+
+def test_removal_after_a_read_during_another_threads_transaction_is_refused(url):
+    def update_element():
+        with start_new_transaction():
+            zarr.open_array(url)[0] = 2
+            barrier.wait()
+            barrier.wait()
+
+    create_array(url)[:] = 1
+    barrier = threading.Barrier(2, timeout=120)
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(update_element)
+        barrier.wait()
+        assert zarr.open_array(url)[0] == 1
+        barrier.wait()
+        future.result()
+    with expect_refusal():
+        create_array(url)
+    assert zarr.open_array(url)[:].tolist() == [2, 1, 1, 1]
+    assert create_array(url)[:].tolist() == [0] * 4
