@@ -97,6 +97,18 @@ def test_save_does_not_abort_a_draft_that_can_commit(start_cluster, base):
     assert draft.published.number == 3
 
 
+@pytest.mark.parametrize(("base", "is_checkpoint"), [(None, False), ("latest", True)])
+def test_save_does_not_abort_another_draft_with_a_generated_name(
+    client, dataset, base, is_checkpoint
+):
+    dcp.save({"step": 1}, storage_writer=CheckpointWriter(dataset))
+    name = f"save-{'0' * 32}"
+    with client.publish(dataset, draft=name, base=base, is_checkpoint=is_checkpoint) as draft:
+        draft.write("log", b"text")
+        dcp.save({"step": 2}, storage_writer=CheckpointWriter(dataset))
+    assert draft.published.number == 3
+
+
 def test_outdated_job_does_not_abort_its_successors_first_save(start_cluster, start_process):
     cluster = start_cluster(host_count=1)
     outdated_job = start_process(sys.executable, "-c", PAUSED_JOB, cluster.client_config)

@@ -43,7 +43,10 @@ def commit_draft(client: Client, draft: Draft, writers: list[str]) -> VersionInf
     superseded_handles = [
         item.handle
         for item in client.list_drafts(draft.dataset)
-        if item.handle != draft.handle and _GENERATED_NAME_PATTERN.fullmatch(item.name)
+        if item.handle != draft.handle
+        and item.is_checkpoint
+        and not item.has_base
+        and _GENERATED_NAME_PATTERN.fullmatch(item.name)
     ]
     key = client.config_path, draft.dataset
     _unconfirmed_commits[key] = draft, writers
