@@ -34,7 +34,8 @@ finds the dataset empty, does not depend on the bound.
 
 - The remedy was `read_metadata`, which raises if `latest` has no `.metadata`, so a job could never save after an export. `allow_replacement` reads no checkpoint.
 - A forked child started without a baseline, listed anew, and replaced the successor's checkpoint with its parent's state. It now inherits the baseline.
-  It does not share its parent's save ids, since a launcher may fork both a job and its successor.
+  It does not share its parent's save ids, since a launcher may fork both a job and its successor. It does inherit the id of the parent's last save
+  before the fork: with only that save's number, a later log write made it refuse the parent's checkpoint.
 - Every number up to the highest known one counted as known, but after a restore the new range can lie below a lost one. The process now keeps the
   set of numbers. Comparing publication times too was rejected, since it depends on clocks again. A load of `latest` lists nothing, so the earlier
   versions become known only at the first save: if the loaded version is deleted before that, the save is refused.

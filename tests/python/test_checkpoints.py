@@ -407,6 +407,20 @@ def test_forked_child_does_not_replace_the_successors_checkpoint(client, dataset
     assert (child.exitcode, load_steps(client, dataset)) == (0, [1, 100, 3])
 
 
+def test_forked_child_replaces_only_its_parents_checkpoint_after_a_log_write(
+    client, dataset, file_system
+):
+    save_step(dataset, 1)
+    exit_codes = []
+    for step in (2, 3):
+        file_system.pipe(f"{dataset}/log", b"text")
+        child = multiprocessing.get_context("fork").Process(target=save_step, args=(dataset, step))
+        child.start()
+        child.join()
+        exit_codes.append(child.exitcode)
+    assert (exit_codes, load_steps(client, dataset)) == ([0, 1], [1, 1, 2, 2])
+
+
 @pytest.mark.parametrize("node_index", [0, 1])
 def test_first_save_after_allow_replacement_survives_a_paused_metadata_node(
     start_cluster, tmp_path, node_index

@@ -172,7 +172,8 @@ def _wait_for_process_saves() -> None:
 
 def _record_process_save(call: SaveCall, future: Future[Metadata]) -> None:
     if not future.cancelled() and future.exception() is None:
-        call.conflict_check.record_saved_version(getattr(future.result(), VERSION_ATTRIBUTE))
+        metadata = future.result()
+        call.conflict_check.record_saved_version(getattr(metadata, VERSION_ATTRIBUTE), metadata)
 
 
 def _begin_call(writer: OrderedWriter, arguments: dict[str, Any]) -> SaveCall:

@@ -259,4 +259,4 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
             writers = [_METADATA_WRITER, *map(_get_writer_name, range(len(results)))]
             self.published = published = commit_draft(self._client, draft, writers)
         setattr(metadata, VERSION_ATTRIBUTE, published.number)
-        call.conflict_check.record_saved_version(published.number)
+        call.conflict_check.record_saved_version(published.number, metadata)
