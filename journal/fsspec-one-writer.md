@@ -94,6 +94,23 @@ That is the one exception to the rule: if one writer reads an array and a second
 A process that another thread started during a transaction wrote outside it. Every open transaction now gives its token to each new
 process, whichever thread starts it. The price is a refusal of an unrelated process that writes the same dataset before the commit, or after a rollback.
 
+## Other event loops and visitors
+
+A second model-run test found three faults in those corrections.
+
+| Wrong guess | Result | Correction |
+|---|---|---|
+| A draft's copy of a record has all its readers | The commit dropped a thread that had read meanwhile, whose array removal then erased the commit | The commit merges the two ranges |
+| Every loop runs its tasks below `Handle._run` | Under uvloop, all tasks' pyarrow writes were the thread's, and all callbacks were one writer | The search matches the running tasks' coroutine frames. Each change of an unidentified callback is a new writer's |
+| pyarrow enters Python only through its handler or a `close` | Each call of a `file_visitor` was a new writer, so a manifest's second update was refused | A native thread that has entered the visitor of exactly one waiting call, with a `WrittenFile`, belongs to that caller |
+
+Three options were rejected without being built. Treating every coroutine frame as an unknown task would refuse a second `write_dataset` in IPython, which runs
+cells in a coroutine. Matching a visitor by the instance that it writes to would attribute it to another caller of that instance. Making each call of a uvloop
+callback a new opener would refuse every `close` there.
+
+Two expected failures in `test_fsspec_writers.py` remain for callbacks without a `Handle`: one can close another's file, and their pyarrow writes are the thread's
+if no `asyncio.Runner` runs the loop. A scheduler other than asyncio is one writer, like a queue's consumer. The tests use a loop without `Handle._run`, since uvloop is no dependency.
+
 ## Memory
 
 The prototype stored a Python object for each file. Records are again packed into hash buckets, in 57 bytes when this was measured, and now in 63. Growth of the anonymous resident

@@ -43,7 +43,7 @@ def list_arguments(frame: FrameType) -> list[object]:
     return arguments
 
 
-def _find_code(function: object) -> CodeType | None:
+def find_code(function: object) -> CodeType | None:
     """Return the code that a call of a function, method, partial or callable object runs."""
     while isinstance(function, functools.partial):
         function = function.func
@@ -54,7 +54,7 @@ def _find_code(function: object) -> CodeType | None:
 
 def is_exception_hook(frame: FrameType) -> bool:
     """Return whether the interpreter has called `frame` as `sys.excepthook`."""
-    return frame.f_back is None and frame.f_code is _find_code(sys.excepthook)
+    return frame.f_back is None and frame.f_code is find_code(sys.excepthook)
 
 
 @functools.lru_cache(maxsize=1024)
@@ -70,7 +70,7 @@ def _rebinds_parameter(code: CodeType) -> bool:
 
 def list_signal_handlers() -> list[CodeType | None]:
     handlers = filter(callable, map(signal.getsignal, range(1, signal.NSIG)))
-    return [_find_code(handler) for handler in handlers]
+    return [find_code(handler) for handler in handlers]
 
 
 def has_signal_handler(

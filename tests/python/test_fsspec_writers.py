@@ -207,3 +207,177 @@ def test_thread_pool_jobs_lose_no_update(file_system, path):
             pool.starmap(file_system.pipe, [(path, content + b"1"), (path, content + b"2")], 1)
         pool.apply(append_in_new_instance, (path, b"2"))
     assert file_system.cat(path) == b"old12"
+
+
+class ForeignHandle(asyncio.Handle):
+    def _run(self):
+        self._context.run(self._callback, *self._args)
+
+
+class ForeignLoop(asyncio.SelectorEventLoop):
+    """Like uvloop's loop, it runs tasks and callbacks without a frame of `Handle._run`."""
+
+    def _call_soon(self, callback, args, context):
+        self._ready.append(handle := ForeignHandle(callback, args, self, context))
+        return handle
+
+
+def run_in_foreign_loop(coroutine, has_runner=True):
+    if has_runner:
+        return asyncio.run(coroutine, loop_factory=ForeignLoop)
+    with contextlib.closing(ForeignLoop()) as loop:
+        return loop.run_until_complete(coroutine)
+
+
+async def call_in_task(function, *arguments):
+    async def run_function():
+        return function(*arguments)
+
+    return await asyncio.create_task(run_function())
+
+
+async def call_in_callback(function, *arguments):
+    def run_function():
+        try:
+            future.set_result(function(*arguments))
+        except Exception as error:
+            future.set_exception(error)
+
+    future = asyncio.get_running_loop().create_future()
+    future.get_loop().call_soon(run_function)
+    return await future
+
+
+UNIDENTIFIED_CALLBACK = pytest.mark.xfail(
+    strict=True, reason="nothing identifies a callback of such a loop"
+)
+
+
+@pytest.mark.parametrize(
+    ("call_in_writer", "has_runner"),
+    [
+        (call_in_task, True),
+        (call_in_task, False),
+        (call_in_callback, True),
+        pytest.param(call_in_callback, False, marks=UNIDENTIFIED_CALLBACK),
+    ],
+)
+def test_pyarrow_update_in_a_foreign_loop_is_kept(
+    file_system, directory, call_in_writer, has_runner
+):
+    async def write_twice():
+        await call_in_writer(write_values, file_system, directory, [*values, 2])
+        with expect_refusal():
+            await call_in_writer(write_values, file_system, directory, [*values, 3])
+
+    values = read_values(file_system, directory)
+    run_in_foreign_loop(write_twice(), has_runner)
+    assert read_values(file_system, directory) == [1, 2]
+
+
+def test_task_of_a_foreign_loop_retries_a_transaction(file_system, directory):
+    def retry_transaction():
+        with contextlib.suppress(KeyError), file_system.transaction:
+            write_values(file_system, directory, [0])
+            raise KeyError
+        with file_system.transaction:
+            for value in (2, 3):
+                write_values(file_system, directory, [*read_values(file_system, directory), value])
+
+    run_in_foreign_loop(call_in_task(retry_transaction))
+    assert read_values(file_system, directory) == [1, 2, 3]
+
+
+def test_callbacks_of_a_foreign_loop_lose_no_update(file_system, path):
+    async def write_twice():
+        await call_in_callback(file_system.pipe, path, content + b"1")
+        with expect_refusal():
+            await call_in_callback(file_system.pipe, path, content + b"2")
+        await call_in_callback(append_in_new_instance, path, b"2")
+
+    content = file_system.cat(path)
+    run_in_foreign_loop(write_twice())
+    assert file_system.cat(path) == b"old12"
+
+
+@UNIDENTIFIED_CALLBACK
+def test_close_by_another_callback_of_a_foreign_loop_is_refused(file_system, path):
+    async def close_in_other_callback():
+        file = await call_in_callback(file_system.open, path, "wb")
+        with pytest.raises(InvalidArgumentError, match="in the same one"):
+            await call_in_callback(file.close)
+        file.discard()
+
+    run_in_foreign_loop(close_in_other_callback())
+
+
+@pytest.mark.parametrize("run_in_writer", [run_directly, run_in_new_thread, run_in_task])
+@pytest.mark.parametrize("is_retry", [False, True])
+def test_file_visitor_belongs_to_its_caller(file_system, dataset, path, run_in_writer, is_retry):
+    def append_entry(written_file):
+        file_system.pipe(path, file_system.cat(path) + b"+")
+
+    def write_tables():
+        if is_retry:
+            with contextlib.suppress(KeyError), file_system.transaction:
+                file_system.pipe(path, b"discarded")
+                raise KeyError
+        with file_system.transaction if is_retry else contextlib.nullcontext():
+            for index in range(3):
+                write_values(file_system, f"{dataset}/{index}", [index], file_visitor=append_entry)
+
+    run_in_writer(write_tables)
+    assert file_system.cat(path) == b"old+++"
+
+
+@pytest.mark.parametrize("run_in_writer", OTHER_WRITERS)
+def test_update_by_a_writer_that_a_file_visitor_starts_is_kept(
+    file_system, dataset, path, run_in_writer
+):
+    def run_update(written_file):
+        run_in_writer(file_system.pipe, path, content + b" concurrent")
+
+    content = file_system.cat(path)
+    write_values(file_system, f"{dataset}/table", [1], file_visitor=run_update)
+    with expect_refusal():
+        file_system.pipe(path, content + b" stale")
+    assert file_system.cat(path) == b"old concurrent"
+
+
+def test_file_visitor_does_not_belong_to_another_caller(file_system, dataset, path):
+    def update_file(written_file):
+        file_system.pipe(path, content + b" concurrent")
+
+    def run_update(written_file):  # The main thread waits in pyarrow for `file_system` meanwhile.
+        options = {"file_visitor": update_file}
+        instance = fsspec.filesystem("tidepool")
+        run_in_new_thread(lambda: write_values(instance, f"{dataset}/inner", [2], **options))
+
+    content = file_system.cat(path)
+    write_values(file_system, f"{dataset}/outer", [1], file_visitor=run_update)
+    with expect_refusal():
+        file_system.pipe(path, content + b" stale")
+    assert file_system.cat(path) == b"old concurrent"
+
+
+def test_shared_file_visitor_belongs_to_neither_caller(file_system, dataset, path):
+    def write_table(name):
+        write_values(file_system, f"{dataset}/{name}", [1], file_visitor=visit_file)
+
+    def write_inner_table():
+        write_table("inner")
+        with expect_refusal():
+            file_system.pipe(path, content + b"2")
+        append_in_new_instance(path, b"2")
+
+    def visit_file(written_file):
+        if "/outer/" in written_file.path:
+            run_in_new_thread(write_inner_table)
+        else:
+            file_system.pipe(path, content + b"1")
+
+    content = file_system.cat(path)
+    write_table("outer")
+    with pytest.raises(InvalidArgumentError, match="has changed"):  # The scope's second refusal.
+        file_system.pipe(path, content + b" stale")
+    assert file_system.cat(path) == b"old12"
