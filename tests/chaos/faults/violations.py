@@ -61,8 +61,8 @@ async def stall_reads(cluster):
 
 FAULTS = [
     leak_process_pin,
-    remove_acknowledged_blob,
     release_pin_of_live_reader,
-    remove_deletion_record,
+    remove_deletion_record,  # Its recovery ends with an adoption, which a missing blob prevents.
+    remove_acknowledged_blob,
     stall_reads,
 ]
