@@ -705,8 +705,13 @@ TEST(SourceIdentityRaceTest, BackupThatReplacesAFullDiskDuringACollectionKeepsIt
   }
 }
 
-TEST(SourceIdentityRaceTest, DiskThatReturnsDuringARecoveryKeepsItsVersions) {
-  for (size_t step = 0;; ++step) {
+// The parameter is the first step. Together the instances cover every step, in parallel.
+constexpr size_t kStepStride = 4;
+class RecoveryStepTest : public ::testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(FirstSteps, RecoveryStepTest, ::testing::Range<size_t>(0, kStepStride));
+
+TEST_P(RecoveryStepTest, DiskThatReturnsDuringARecoveryKeepsItsVersions) {
+  for (size_t step = GetParam();; step += kStepStride) {
     SCOPED_TRACE(step);
     TestCluster cluster;
     SimInode::Entries& disk = cluster.source_machine.file_system().Find("/source").value()->entries;
