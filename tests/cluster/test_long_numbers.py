@@ -3,13 +3,13 @@
 import json
 import os
 
-import fsspec
 import pytest
 
 import tidepool
 from tests.support.cluster import MIN_NUMBER_GAP
 from tests.support.etcd import run_etcdctl
 from tests.support.servers import run_server
+from tidepool.fsspec import TidepoolFileSystem
 
 MAX_NUMBER = 10**12 - 1
 
@@ -56,7 +56,7 @@ def test_interfaces_use_a_number_of_12_digits(cluster, tmp_path):
                 assert (tmp_path / "weights").read_bytes() == b"new"
             finally:
                 mount.terminate()
-    file_system = fsspec.filesystem("tidepool", config=cluster.client_config)
+    file_system = TidepoolFileSystem(config=cluster.client_config)
     assert file_system.cat_file(f"model@{number}/weights") == b"new"
     file_system.pipe_file("model/log", b"line")
     assert file_system.cat_file(f"model@{number + 1}/log") == b"line"
