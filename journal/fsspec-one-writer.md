@@ -108,8 +108,17 @@ Three options were rejected without being built. Treating every coroutine frame 
 cells in a coroutine. Matching a visitor by the instance that it writes to would attribute it to another caller of that instance. Making each call of a uvloop
 callback a new opener would refuse every `close` there.
 
-Two expected failures in `test_fsspec_writers.py` remain for callbacks without a `Handle`: one can close another's file, and their pyarrow writes are the thread's
-if no `asyncio.Runner` runs the loop. A scheduler other than asyncio is one writer, like a queue's consumer. The tests use a loop without `Handle._run`, since uvloop is no dependency.
+Callbacks without a `Handle` could still close each other's files, because the loop was their opener. The opener is now the callback's `Context`: `ContextVar.reset`
+rejects a token in any other one, including a copy. The guess that this is exact was wrong. In uvloop 0.22.1 it separated `call_soon` and `call_later` callbacks,
+but one protocol's `connection_made`, `data_received`, `eof_received` and `connection_lost` shared a `Context`, as did one reader's calls. So the identity also expires,
+through a `call_soon` at its first use. Each change remains a new writer's.
+
+Two expected failures in `test_fsspec_writers.py` remain, each with a control (`test_local_file_system_*`) in which local files lose the same data:
+
+- Callbacks that share a `Context` and run before the expiry are one opener. The loop reports no boundary between them.
+- If no `asyncio.Runner` runs the loop, the callbacks' pyarrow writes are the thread's. pyarrow's threads can read neither the caller's `Context` nor its running loop.
+
+A scheduler other than asyncio is one writer, like a queue's consumer. The tests use a loop without `Handle._run`, since uvloop is no dependency.
 
 ## Memory
 

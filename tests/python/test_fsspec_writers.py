@@ -3,6 +3,7 @@
 import _thread
 import asyncio
 import contextlib
+import contextvars
 import threading
 from concurrent.futures import Future, ThreadPoolExecutor
 from multiprocessing.pool import ThreadPool
@@ -236,7 +237,7 @@ async def call_in_task(function, *arguments):
     return await asyncio.create_task(run_function())
 
 
-async def call_in_callback(function, *arguments):
+async def call_in_callback(function, *arguments, context=None):
     def run_function():
         try:
             future.set_result(function(*arguments))
@@ -244,12 +245,12 @@ async def call_in_callback(function, *arguments):
             future.set_exception(error)
 
     future = asyncio.get_running_loop().create_future()
-    future.get_loop().call_soon(run_function)
+    future.get_loop().call_soon(run_function, context=context)
     return await future
 
 
 UNIDENTIFIED_CALLBACK = pytest.mark.xfail(
-    strict=True, reason="nothing identifies a callback of such a loop"
+    strict=True, reason="neither a frame nor a separate Context identifies the callback"
 )
 
 
@@ -300,15 +301,73 @@ def test_callbacks_of_a_foreign_loop_lose_no_update(file_system, path):
     assert file_system.cat(path) == b"old12"
 
 
-@UNIDENTIFIED_CALLBACK
-def test_close_by_another_callback_of_a_foreign_loop_is_refused(file_system, path):
-    async def close_in_other_callback():
-        file = await call_in_callback(file_system.open, path, "wb")
-        with pytest.raises(InvalidArgumentError, match="in the same one"):
-            await call_in_callback(file.close)
-        file.discard()
+def test_local_file_system_loses_a_pyarrow_update_in_a_foreign_loop(tmp_path):
+    """The control for the expected failure of `test_pyarrow_update_in_a_foreign_loop_is_kept`."""
 
-    run_in_foreign_loop(close_in_other_callback())
+    async def write_twice():
+        for value in (2, 3):
+            await call_in_callback(write_values, local, directory, [*values, value])
+
+    local, directory = fsspec.filesystem("file"), str(tmp_path)
+    write_values(local, directory, [1])
+    values = read_values(local, directory)
+    run_in_foreign_loop(write_twice(), has_runner=False)
+    assert read_values(local, directory) == [1, 3]
+
+
+@pytest.mark.parametrize("has_runner", [False, True])
+def test_close_by_another_callback_of_a_foreign_loop_is_refused(file_system, path, has_runner):
+    def write_prefix():
+        file = file_system.open(path, "wb")
+        file.write(b"prefix")
+        return file, contextvars.copy_context()  # As for a callback that this one schedules.
+
+    def write_file():
+        with file_system.open(path, "wb") as file:
+            file.write(b"complete")
+
+    async def close_in_other_callback():
+        opener_context = contextvars.copy_context()  # A protocol's callbacks reuse one.
+        file, inherited_context = await call_in_callback(write_prefix, context=opener_context)
+        for context in (None, inherited_context, opener_context):
+            with pytest.raises(InvalidArgumentError, match="in the same one"):
+                await call_in_callback(file.close, context=context)
+        file.discard()
+        assert file_system.cat(path) == b"old"
+        await call_in_callback(write_file)
+
+    run_in_foreign_loop(close_in_other_callback(), has_runner)
+    assert file_system.cat(path) == b"complete"
+
+
+async def close_prefix_in_one_iteration(file_system, path, is_context_shared=True):
+    def write_prefix():
+        files.append(file_system.open(path, "wb"))
+        files[0].write(b"prefix")
+
+    files, opener_context = [], contextvars.copy_context()
+    context = opener_context if is_context_shared else None
+    asyncio.get_running_loop().call_soon(write_prefix, context=opener_context)
+    try:
+        await call_in_callback(lambda: files[0].close(), context=context)
+    except InvalidArgumentError:
+        files[0].discard()
+        raise
+
+
+@pytest.mark.parametrize(
+    "is_context_shared", [False, pytest.param(True, marks=UNIDENTIFIED_CALLBACK)]
+)
+def test_close_in_one_iteration_of_a_foreign_loop_is_refused(file_system, path, is_context_shared):
+    with pytest.raises(InvalidArgumentError, match="in the same one"):
+        run_in_foreign_loop(close_prefix_in_one_iteration(file_system, path, is_context_shared))
+
+
+def test_local_file_system_keeps_a_prefix_in_a_foreign_loop(tmp_path):
+    """The control for `test_close_in_one_iteration_of_a_foreign_loop_is_refused`."""
+    (path := tmp_path / "a").write_bytes(b"old")
+    run_in_foreign_loop(close_prefix_in_one_iteration(fsspec.filesystem("file"), str(path)))
+    assert path.read_bytes() == b"prefix"
 
 
 @pytest.mark.parametrize("run_in_writer", [run_directly, run_in_new_thread, run_in_task])
