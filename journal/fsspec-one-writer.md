@@ -138,6 +138,7 @@ The excess over the records was not profiled. The buckets grow by reallocation.
 |---|---|
 | One writer stores two values from one read, and erases the first | A job that resumes and then saves twice makes the same calls. Local files and s3fs do the same |
 | A value is carried into a new scope that reads the file, as zarr does for a partial chunk | The remedy makes the same calls. At 1f1213b a transaction was no scope, so this was refused there |
+| One writer reads a zarr array, a second changes it, and a third overwrites it with the first one's values | A job that validates an array in a pool and then overwrites it with new values makes the same calls. 1f1213b loses the update too |
 | Another process restores exactly the content that a scope expects | States are fingerprints of content. The write erases only that content |
 | Another thread writes by URL for a transaction, or an earlier thread submits a process pool's task for it | It is outside the transaction. `test_process_pool_serves_another_thread_during_a_transaction` is an unrelated thread with the same calls |
 | A queue's consumer, or one chunk of `ThreadPool.map`, stores two values from one read | It is one writer, as in the first row |

@@ -109,3 +109,10 @@ A refusal would follow the first kind of checkpoint, and stop correct programs t
 end the second case, but change the order of uninterrupted runs. My first version took every reloaded loader for a new object, and refused a rewind of a reused one as outdated.
 
 The tests of these rules ran with Lightning 2.5.6 and 2.6.6.
+
+## A reload interval above 1
+
+With `reload_dataloaders_every_n_epochs=2`, new datasets, short epochs and `set_epoch` in `on_train_epoch_end`, a resume has another order, as at
+1f1213b. After a resume at an odd epoch, Lightning shifts its reloads, also with PyTorch's loader, so another loader receives the call. The
+cause of the resume directly before a later reload is not isolated, and no fix was tried. The call in `on_train_epoch_start` is exact in
+both cases (`test_selected_epoch_resumes_with_a_reload_interval`).

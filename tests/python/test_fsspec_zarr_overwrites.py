@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 import zarr
 
+import tidepool
 from tests.python.fsspec_operations import (
     expect_refusal,
     read_url,
@@ -129,3 +130,15 @@ def test_removal_after_a_read_during_another_threads_transaction_is_refused(url)
         create_array(url)
     assert zarr.open_array(url)[:].tolist() == [2, 1, 1, 1]
     assert create_array(url)[:].tolist() == [0] * 4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an overwrite with new values makes the same calls"
+)
+def test_overwrite_with_another_writers_read_keeps_a_later_update(url):
+    create_array(url)[:] = 1
+    values = run_in_new_thread(lambda: zarr.open_array(url)[:])
+    run_in_new_thread(lambda: zarr.open_array(url).__setitem__(0, 7))
+    with contextlib.suppress(tidepool.ConflictError):
+        create_array(url)[:] = values * 2
+    assert zarr.open_array(url)[0] == 7

@@ -1,5 +1,6 @@
 """A checkpoint between two epochs has the position that a hook has declared before the save."""
 
+import numpy as np
 import pytest
 import torch
 from lightning.pytorch.callbacks import ModelCheckpoint
@@ -126,3 +127,36 @@ def test_control_resume_from_a_last_batch_omits_the_epoch_end_hook(tmp_path):
     resumed_batches = fit_model(paths[7])
     assert len(resumed_batches) == len(batches[8:])
     assert resumed_batches != batches[8:]
+
+
+@pytest.mark.parametrize("epoch", [2, 3])
+@pytest.mark.parametrize(
+    "hook_name",
+    [
+        "on_train_epoch_start",
+        pytest.param(
+            "on_train_epoch_end",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the resume has another order"
+            ),
+        ),
+    ],
+)
+def test_selected_epoch_resumes_with_a_reload_interval(publish_objects, tmp_path, hook_name, epoch):
+    version = publish_objects({"tokens": np.arange(32, dtype=np.uint16)})
+
+    def fit_model(checkpoint_path=None, **options):
+        loaders, model = [], RecordingModel()
+
+        def create_loader():
+            loaders.append(DataLoader(TokenWindowDataset(version, 1), 4))
+            return loaders[-1]
+
+        model.train_dataloader = create_loader
+        setattr(model, hook_name, lambda: loaders[-1].set_epoch(10 + model.current_epoch))
+        options |= {"limit_train_batches": 3, "reload_dataloaders_every_n_epochs": 2}
+        create_trainer(tmp_path, max_epochs=6, **options).fit(model, ckpt_path=checkpoint_path)
+        return model.batches
+
+    expected = fit_model(callbacks=ModelCheckpoint(tmp_path, "{epoch}", save_top_k=-1))
+    assert fit_model(tmp_path / f"epoch={epoch}.ckpt") == expected[3 * (epoch + 1) :]
