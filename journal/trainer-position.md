@@ -98,7 +98,7 @@ A second test found two more faults with `dataloader_iter`. `test_trainer_fetchi
 The point is recorded at the last batch, and `ModelCheckpoint` saves after the module's `on_train_epoch_end`. So even a default checkpoint lacked that hook's
 `set_epoch` or `load_state_dict`. A save now adds the pending declaration, and a resume applies it before it selects the epoch. Uninterrupted runs are unchanged.
 Of 144 programs (6 calls, 4 kinds of reload, 3 loaders, 2 epoch lengths), 76 had an inexact resume, and none that was exact has become inexact.
-Two cases remain, each with an expected failure in `test_trainer_epoch_hooks.py`. A call in `on_train_epoch_start` avoids both.
+Two cases remain, each with an expected failure in `test_trainer_epoch_hooks.py`. A call in every `on_train_epoch_start` avoids both.
 
 | Checkpoint | Why it has no fix |
 |---|---|
@@ -112,7 +112,20 @@ The tests of these rules ran with Lightning 2.5.6 and 2.6.6.
 
 ## A reload interval above 1
 
-With `reload_dataloaders_every_n_epochs=2`, new datasets, short epochs and `set_epoch` in `on_train_epoch_end`, a resume has another order, as at
-1f1213b. After a resume at an odd epoch, Lightning shifts its reloads, also with PyTorch's loader, so another loader receives the call. The
-cause of the resume directly before a later reload is not isolated, and no fix was tried. The call in `on_train_epoch_start` is exact in
-both cases (`test_selected_epoch_resumes_with_a_reload_interval`).
+With `reload_dataloaders_every_n_epochs=2`, new datasets, short epochs and `set_epoch` in `on_train_epoch_end`, a resume had another order, as at
+1f1213b. There were two causes. Both fixes run only on a resume (`test_selected_epoch_resumes_with_a_reload_interval`).
+
+| Resume | Cause | Change |
+|---|---|---|
+| Between two reloads | Lightning does not save the epoch of its last reload, and counts the interval from the resume. Another loader thus received the call | The callback sets that epoch to the latest multiple of the interval |
+| Directly before a later reload | The resume restored the epoch offset (the loader's epoch minus the trainer's). In an uninterrupted run, a new dataset's loader inherits only the cursor | The offset is 0 if the latest reload kept neither the loader nor its dataset |
+
+The second cause depends on neither the interval nor the hook. After the fixes, 27 programs (3 intervals, 3 kinds of reload, 3 schedules of `set_epoch`)
+resumed from 6 checkpoints each. Of the 162 resumes, 7 were inexact, all directly before the first reload.
+
+That checkpoint has no fix. A program that reuses its dataset keeps the offset, and one that creates a new dataset loses it, but both make the same calls
+up to the save, and from the resume to its first batch. The resume keeps the offset. So with new datasets, a `set_epoch` in only some epochs can be inexact there,
+even in `on_train_epoch_start`. `test_earlier_selection_resumes_at_a_reload` has both programs, one as an expected failure.
+
+The schedule assumes one `fit` from epoch 0. A second `fit` of the same `Trainer` without a checkpoint counts the interval from its own start,
+which a resume of its checkpoints does not reproduce. That case has no test.

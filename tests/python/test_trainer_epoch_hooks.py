@@ -61,16 +61,14 @@ def test_declaration_before_a_reload_resumes(version, tmp_path, declaration, reu
     check_resume(version, tmp_path, declaration, 1, reused_object)
 
 
-UNKNOWN_DATASET = pytest.mark.xfail(
-    reason="a program that creates a dataset for each loader has made the same calls so far",
+UNKNOWN_REUSE = pytest.mark.xfail(
+    reason="before the first reload, programs that reuse or recreate a dataset make the same calls",
     raises=AssertionError,
     strict=True,
 )
 
 
-@pytest.mark.parametrize(
-    "reused_object", ["nothing", pytest.param("dataset", marks=UNKNOWN_DATASET)]
-)
+@pytest.mark.parametrize("reused_object", ["nothing", pytest.param("dataset", marks=UNKNOWN_REUSE)])
 def test_declaration_before_the_first_reload_resumes(version, tmp_path, reused_object):
     check_resume(version, tmp_path, "later_epoch", 0, reused_object)
 
@@ -130,18 +128,7 @@ def test_control_resume_from_a_last_batch_omits_the_epoch_end_hook(tmp_path):
 
 
 @pytest.mark.parametrize("epoch", [2, 3])
-@pytest.mark.parametrize(
-    "hook_name",
-    [
-        "on_train_epoch_start",
-        pytest.param(
-            "on_train_epoch_end",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the resume has another order"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("hook_name", ["on_train_epoch_start", "on_train_epoch_end"])
 def test_selected_epoch_resumes_with_a_reload_interval(publish_objects, tmp_path, hook_name, epoch):
     version = publish_objects({"tokens": np.arange(32, dtype=np.uint16)})
 
@@ -154,6 +141,33 @@ def test_selected_epoch_resumes_with_a_reload_interval(publish_objects, tmp_path
 
         model.train_dataloader = create_loader
         setattr(model, hook_name, lambda: loaders[-1].set_epoch(10 + model.current_epoch))
+        options |= {"limit_train_batches": 3, "reload_dataloaders_every_n_epochs": 2}
+        create_trainer(tmp_path, max_epochs=6, **options).fit(model, ckpt_path=checkpoint_path)
+        return model.batches
+
+    expected = fit_model(callbacks=ModelCheckpoint(tmp_path, "{epoch}", save_top_k=-1))
+    assert fit_model(tmp_path / f"epoch={epoch}.ckpt") == expected[3 * (epoch + 1) :]
+
+
+@pytest.mark.parametrize(
+    ("is_dataset_reused", "epoch"),
+    [(True, 1), (True, 3), pytest.param(False, 1, marks=UNKNOWN_REUSE), (False, 3)],
+)
+def test_earlier_selection_resumes_at_a_reload(publish_objects, tmp_path, is_dataset_reused, epoch):
+    """Only the epoch before the reload calls `set_epoch`, so the next one depends on the offset."""
+    version = publish_objects({"tokens": np.arange(64, dtype=np.uint16)})
+
+    def fit_model(checkpoint_path=None, **options):
+        dataset, model = TokenWindowDataset(version, 1), RecordingModel()
+
+        def select_epoch():
+            if model.current_epoch == epoch:
+                model.trainer.train_dataloader.set_epoch(10)
+
+        model.train_dataloader = lambda: DataLoader(
+            dataset if is_dataset_reused else TokenWindowDataset(version, 1), 4
+        )
+        model.on_train_epoch_start = select_epoch
         options |= {"limit_train_batches": 3, "reload_dataloaders_every_n_epochs": 2}
         create_trainer(tmp_path, max_epochs=6, **options).fit(model, ckpt_path=checkpoint_path)
         return model.batches
