@@ -98,7 +98,7 @@ A second test found two more faults with `dataloader_iter`. `test_trainer_fetchi
 The point is recorded at the last batch, and `ModelCheckpoint` saves after the module's `on_train_epoch_end`. So even a default checkpoint lacked that hook's
 `set_epoch` or `load_state_dict`. A save now adds the pending declaration, and a resume applies it before it selects the epoch. Uninterrupted runs are unchanged.
 Of 144 programs (6 calls, 4 kinds of reload, 3 loaders, 2 epoch lengths), 76 had an inexact resume, and none that was exact has become inexact.
-Two cases remain, each with an expected failure in `test_trainer_epoch_hooks.py`. A call in every `on_train_epoch_start` avoids both.
+Two cases remain, each with an expected failure in `test_trainer_epoch_hooks.py`. A call in `on_train_epoch_start` avoids both.
 
 | Checkpoint | Why it has no fix |
 |---|---|
@@ -110,22 +110,22 @@ end the second case, but change the order of uninterrupted runs. My first versio
 
 The tests of these rules ran with Lightning 2.5.6 and 2.6.6.
 
-## A reload interval above 1
+## Open cases of reloads
 
-With `reload_dataloaders_every_n_epochs=2`, new datasets, short epochs and `set_epoch` in `on_train_epoch_end`, a resume had another order, as at
-1f1213b. There were two causes. Both fixes run only on a resume (`test_selected_epoch_resumes_with_a_reload_interval`).
+Each has short epochs and a new dataset for each reload, and an expected failure in `test_trainer_epoch_hooks.py`.
 
-| Resume | Cause | Change |
+| Case | Cause | Fix left to try |
 |---|---|---|
-| Between two reloads | Lightning does not save the epoch of its last reload, and counts the interval from the resume. Another loader thus received the call | The callback sets that epoch to the latest multiple of the interval |
-| Directly before a later reload | The resume restored the epoch offset (the loader's epoch minus the trainer's). In an uninterrupted run, a new dataset's loader inherits only the cursor | The offset is 0 if the latest reload kept neither the loader nor its dataset |
+| A reload interval of 2 and `set_epoch` in `on_train_epoch_end`, resumed between two reloads. 1f1213b fails too | Lightning does not save the epoch of its last reload, and counts the interval from the resumed one | Save that epoch in the resume point |
+| The same, resumed directly before a reload | The resume restores the epoch offset, while an uninterrupted run's new loader inherits only the cursor | Reset only an offset that the program has not selected for the new loader |
+| Each loader loads its predecessor's state, resumed directly before a reload. 1f1213b is exact, in another order | Not isolated | None tried |
 
-The second cause depends on neither the interval nor the hook. After the fixes, 27 programs (3 intervals, 3 kinds of reload, 3 schedules of `set_epoch`)
-resumed from 6 checkpoints each. Of the 162 resumes, 7 were inexact, all directly before the first reload.
+3a58066 fixed the first two, and was reverted, because a model-run tester found that each half broke programs that had been exact:
 
-That checkpoint has no fix. A program that reuses its dataset keeps the offset, and one that creates a new dataset loses it, but both make the same calls
-up to the save, and from the resume to its first batch. The resume keeps the offset. So with new datasets, a `set_epoch` in only some epochs can be inexact there,
-even in `on_train_epoch_start`. `test_earlier_selection_resumes_at_a_reload` has both programs, one as an expected failure.
+| Change | Program that it broke |
+|---|---|
+| Set Lightning's last reload to a multiple of the interval | A second `fit` that starts at another epoch, and so reloads at other ones |
+| Reset the offset if the latest reload kept neither the loader nor its dataset | `set_epoch` in `train_dataloader`, at any interval |
 
-The schedule assumes one `fit` from epoch 0. A second `fit` of the same `Trainer` without a checkpoint counts the interval from its own start,
-which a resume of its checkpoints does not reproduce. That case has no test.
+The author's sweep of 162 checkpoints had neither program. `test_resume_before_the_reload_of_a_new_dataset` now has both. That sweep also showed
+that the limit at the first reload applies to a `set_epoch` in `on_train_epoch_start` that runs in only some epochs.

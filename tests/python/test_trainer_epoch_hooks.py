@@ -61,14 +61,16 @@ def test_declaration_before_a_reload_resumes(version, tmp_path, declaration, reu
     check_resume(version, tmp_path, declaration, 1, reused_object)
 
 
-UNKNOWN_REUSE = pytest.mark.xfail(
-    reason="before the first reload, programs that reuse or recreate a dataset make the same calls",
+UNKNOWN_DATASET = pytest.mark.xfail(
+    reason="a program that creates a dataset for each loader has made the same calls so far",
     raises=AssertionError,
     strict=True,
 )
 
 
-@pytest.mark.parametrize("reused_object", ["nothing", pytest.param("dataset", marks=UNKNOWN_REUSE)])
+@pytest.mark.parametrize(
+    "reused_object", ["nothing", pytest.param("dataset", marks=UNKNOWN_DATASET)]
+)
 def test_declaration_before_the_first_reload_resumes(version, tmp_path, reused_object):
     check_resume(version, tmp_path, "later_epoch", 0, reused_object)
 
@@ -128,7 +130,18 @@ def test_control_resume_from_a_last_batch_omits_the_epoch_end_hook(tmp_path):
 
 
 @pytest.mark.parametrize("epoch", [2, 3])
-@pytest.mark.parametrize("hook_name", ["on_train_epoch_start", "on_train_epoch_end"])
+@pytest.mark.parametrize(
+    "hook_name",
+    [
+        "on_train_epoch_start",
+        pytest.param(
+            "on_train_epoch_end",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the resume has another order"
+            ),
+        ),
+    ],
+)
 def test_selected_epoch_resumes_with_a_reload_interval(publish_objects, tmp_path, hook_name, epoch):
     version = publish_objects({"tokens": np.arange(32, dtype=np.uint16)})
 
@@ -149,27 +162,48 @@ def test_selected_epoch_resumes_with_a_reload_interval(publish_objects, tmp_path
     assert fit_model(tmp_path / f"epoch={epoch}.ckpt") == expected[3 * (epoch + 1) :]
 
 
-@pytest.mark.parametrize(
-    ("is_dataset_reused", "epoch"),
-    [(True, 1), (True, 3), pytest.param(False, 1, marks=UNKNOWN_REUSE), (False, 3)],
+CONTINUED_STATE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the resumed loader does not continue the state"
 )
-def test_earlier_selection_resumes_at_a_reload(publish_objects, tmp_path, is_dataset_reused, epoch):
-    """Only the epoch before the reload calls `set_epoch`, so the next one depends on the offset."""
-    version = publish_objects({"tokens": np.arange(64, dtype=np.uint16)})
+
+
+@pytest.mark.parametrize(
+    ("program", "interval", "epoch"),
+    [
+        ("selects_epoch", 1, 3),
+        ("selects_epoch", 2, 3),
+        ("fits_twice", 2, 2),
+        ("fits_twice", 2, 4),
+        pytest.param("continues_state", 1, 3, marks=CONTINUED_STATE),
+        pytest.param("continues_state", 2, 3, marks=CONTINUED_STATE),
+    ],
+)
+def test_resume_before_the_reload_of_a_new_dataset(
+    publish_objects, tmp_path, program, interval, epoch
+):
+    version = publish_objects({"tokens": np.arange(32, dtype=np.uint16)})
 
     def fit_model(checkpoint_path=None, **options):
-        dataset, model = TokenWindowDataset(version, 1), RecordingModel()
+        loaders, model = [], RecordingModel()
 
-        def select_epoch():
-            if model.current_epoch == epoch:
-                model.trainer.train_dataloader.set_epoch(10)
+        def create_loader():
+            seed = model.current_epoch if program == "fits_twice" else 0
+            loader = DataLoader(TokenWindowDataset(version, 1, seed=seed), 4)
+            if program == "selects_epoch":
+                loader.set_epoch(10 + model.current_epoch)
+            if program == "continues_state" and loaders:
+                loader.load_state_dict(loaders[-1].state_dict())
+            loaders.append(loader)
+            return loader
 
-        model.train_dataloader = lambda: DataLoader(
-            dataset if is_dataset_reused else TokenWindowDataset(version, 1), 4
-        )
-        model.on_train_epoch_start = select_epoch
-        options |= {"limit_train_batches": 3, "reload_dataloaders_every_n_epochs": 2}
-        create_trainer(tmp_path, max_epochs=6, **options).fit(model, ckpt_path=checkpoint_path)
+        model.train_dataloader = create_loader
+        has_second_fit = program == "fits_twice" and not checkpoint_path
+        options |= {"limit_train_batches": 3, "reload_dataloaders_every_n_epochs": interval}
+        trainer = create_trainer(tmp_path, max_epochs=3 if has_second_fit else 7, **options)
+        trainer.fit(model, ckpt_path=checkpoint_path)
+        if has_second_fit:
+            trainer.fit_loop.max_epochs = 7
+            trainer.fit(model)
         return model.batches
 
     expected = fit_model(callbacks=ModelCheckpoint(tmp_path, "{epoch}", save_top_k=-1))
