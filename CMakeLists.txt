@@ -18,7 +18,7 @@ enable_testing()
 # Each directory depends only on those before it.
 foreach(directory
     src/base src/io src/sim src/format src/rpc src/http src/s3 src/source src/cache src/read src/control
-    src/client src/node src/meta src/source_server src/gateway src/mount src/cli
+    src/stalls src/client src/snapshot src/node src/meta src/source_server src/gateway src/mount src/cli
     python bench tests/api tests/simulation tests/fuzz tests/chaos packaging)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})

@@ -7,7 +7,7 @@ if(TIDEPOOL_BUILD_TESTS)
   foreach(source IN LISTS micro_sources)
     cmake_path(GET source STEM name)
     add_executable(${name} ${source})
-    foreach(module base io sim format rpc http source cache read read_testing control client node meta
+    foreach(module base io sim format rpc http source cache read read_testing control client snapshot node meta
                    source_server)
       target_link_libraries(${name} PRIVATE $<TARGET_NAME_IF_EXISTS:tidepool_${module}>)
     endforeach()

@@ -19,6 +19,7 @@ from bench.harness.scenario_file import load_scenario
 from bench.harness.settings import parse_assignments
 from bench.output.page import render_page
 from bench.output.text import format_comparison, format_summary
+from bench.output.timeline import format_timeline
 from bench.systems.registry import SYSTEMS, check_settings
 
 
@@ -58,6 +59,7 @@ def _parse_arguments() -> argparse.Namespace:
     add("--seed", type=int, metavar="N", help="replace the scenario's seed")
     add("--json", type=Path, metavar="FILE", help="write the result, or an array of several")
     add("--report", type=Path, metavar="FILE.html", help="write a self-contained HTML report")
+    add("--timeline", action="store_true", help="print where the time of each phase goes")
     add("--repeat", type=_parse_count, default=1, metavar="N", help="alternate the runs N times")
     add("--label", default="", help="distinguish these runs in comparisons")
 
@@ -165,6 +167,7 @@ def _plan_campaign(arguments: argparse.Namespace) -> Campaign:
         setup_timeout_s=arguments.setup_timeout,
         scratch_directory=arguments.scratch_directory,
         log_directory=arguments.keep_logs,
+        has_timeline=arguments.timeline,
     )
 
 
@@ -174,6 +177,8 @@ async def _execute_campaign(campaign: Campaign, arguments: argparse.Namespace) -
     def write_outputs(result: Result) -> None:
         results.append(result)
         print(format_summary(result), flush=True)
+        if arguments.timeline:
+            print(format_timeline(result), flush=True)
         if arguments.json:
             document = results if len(campaign.runs) > 1 else results[0]
             arguments.json.write_text(json.dumps(document, indent=1) + "\n")

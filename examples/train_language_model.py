@@ -3,37 +3,39 @@
     python examples/publish_corpus.py
     torchrun --standalone --nproc-per-node 2 examples/train_language_model.py
 
-Kill the job at any time and run it again. It continues from the latest checkpoint and prints the
-same losses as a job that was never interrupted.
+Kill the job at any time and run it again. It continues from the newest snapshot or version, and
+prints the same losses as a job that was never interrupted. On SIGTERM it publishes its last step.
 """
 
 import argparse
 import itertools
-from typing import Any
+import os
+import signal
 
 import torch
 import torch.distributed as dist
-import torch.distributed.checkpoint as dcp
 from torch import nn
-from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 
 import tidepool
-from tidepool.torch import CheckpointReader, CheckpointWriter, DataLoader, TokenWindowDataset
+from tidepool.torch import CheckpointManager, DataLoader, TokenWindowDataset
 
 VOCABULARY_SIZE = 256
 CONTEXT_LENGTH = 64
 EMBEDDING_SIZE = 64
-BATCH_SIZE = 16
+GLOBAL_BATCH_SIZE = 32
 
 
 class LanguageModel(nn.Module):
-    def __init__(self) -> None:
+    def __init__(self, dropout: float) -> None:
         super().__init__()
         self.token_embedding = nn.Embedding(VOCABULARY_SIZE, EMBEDDING_SIZE)
         self.position_embedding = nn.Parameter(torch.zeros(CONTEXT_LENGTH, EMBEDDING_SIZE))
-        # Dropout would require each rank's random number generator state in the checkpoint.
         layer = nn.TransformerEncoderLayer(
-            EMBEDDING_SIZE, nhead=4, dim_feedforward=4 * EMBEDDING_SIZE, dropout=0, batch_first=True
+            EMBEDDING_SIZE,
+            nhead=4,
+            dim_feedforward=4 * EMBEDDING_SIZE,
+            dropout=dropout,
+            batch_first=True,
         )
         self.layers = nn.TransformerEncoder(layer, num_layers=2)
         self.output = nn.Linear(EMBEDDING_SIZE, VOCABULARY_SIZE)
@@ -47,40 +49,41 @@ class LanguageModel(nn.Module):
 
 
 class Trainer:
-    """The job's state. `torch.distributed.checkpoint` calls `state_dict` and `load_state_dict`."""
-
-    def __init__(self, corpus: tidepool.Version) -> None:
-        self.step = 0
-        self.model = nn.parallel.DistributedDataParallel(LanguageModel())
+    def __init__(self, corpus: tidepool.Version, dropout: float) -> None:
+        self.model = nn.parallel.DistributedDataParallel(LanguageModel(dropout))
         self.optimizer = torch.optim.AdamW(self.model.parameters(), lr=3e-3)
-        dataset = TokenWindowDataset(corpus, CONTEXT_LENGTH + 1, stride=CONTEXT_LENGTH)
-        self.loader = DataLoader(dataset, batch_size=BATCH_SIZE, num_workers=2)
+        self.loader = DataLoader(
+            TokenWindowDataset(corpus, CONTEXT_LENGTH + 1, stride=CONTEXT_LENGTH),
+            batch_size=max(GLOBAL_BATCH_SIZE // dist.get_world_size(), 1),
+            num_workers=2,
+            generator=torch.Generator(),  # Starting a pass must not advance dropout's generator.
+            worker_init_fn=leave_process_group,
+        )
+        self.state = {
+            "model": self.model.module,
+            "optimizer": self.optimizer,
+            "loader": self.loader,
+            "rng": torch.manual_seed(dist.get_rank()),
+        }
+        self.has_stop_signal = False
 
-    def run_step(self, windows: torch.Tensor) -> float:
-        """Train on one batch and return the mean loss of all ranks."""
+    def request_stop(self, *_: object) -> None:
+        self.has_stop_signal = True
+
+    def run_step(self, windows: torch.Tensor) -> tuple[float, bool]:
+        """Train on one batch. Return the mean loss, and whether any rank has got SIGTERM."""
         loss = self.model(windows)
         loss.backward()
         self.optimizer.step()
         self.optimizer.zero_grad()
-        self.step += 1
-        total_loss = loss.detach()
-        dist.all_reduce(total_loss)
-        return float(total_loss) / dist.get_world_size()
+        totals = torch.tensor([loss.item(), self.has_stop_signal])
+        dist.all_reduce(totals)
+        return float(totals[0]) / dist.get_world_size(), bool(totals[1])
 
-    def state_dict(self) -> dict[str, Any]:
-        model, optimizer = get_state_dict(self.model, self.optimizer)
-        dataset = self.loader.state_dict()
-        return {"step": self.step, "model": model, "optimizer": optimizer, "dataset": dataset}
 
-    def load_state_dict(self, state: dict[str, Any]) -> None:
-        self.step = state["step"]
-        self.loader.load_state_dict(state["dataset"])
-        set_state_dict(
-            self.model,
-            self.optimizer,
-            model_state_dict=state["model"],
-            optim_state_dict=state["optimizer"],
-        )
+def leave_process_group(_worker_index: int) -> None:
+    """torchrun sends SIGTERM to a rank's process group, and a dead worker would fail the rank."""
+    os.setpgrp()
 
 
 def print_progress(message: str) -> None:
@@ -88,34 +91,25 @@ def print_progress(message: str) -> None:
         print(message, flush=True)
 
 
-def restore_latest_checkpoint(trainer: Trainer, checkpoint_dataset: str) -> None:
-    try:
-        version = tidepool.open(f"{checkpoint_dataset}@latest")
-    except tidepool.NotFoundError:
-        return
-    with version:
-        dcp.load({"trainer": trainer}, storage_reader=CheckpointReader(version))
-    print_progress(f"restored {version.info.path} at step {trainer.step}")
-
-
-def train_model(trainer: Trainer, arguments: argparse.Namespace) -> None:
+def train_model(trainer: Trainer, manager: CheckpointManager, step_count: int) -> bool:
+    """Return whether the job has finished."""
+    step, should_stop = 0, False
+    if restored := manager.restore(trainer.state):
+        step = restored.step or 0
+        source = f"version {restored.version}" if restored.version else "a snapshot"
+        print_progress(f"restored {source} at step {step}")
+    signal.signal(signal.SIGTERM, trainer.request_stop)
     # Each pass over the loader is one epoch.
     batches = itertools.chain.from_iterable(itertools.repeat(trainer.loader))
-    # Background saves must not interleave their collectives with those of training.
-    checkpoint_group = dist.new_group()
-    pending_save: Any = None
-    while trainer.step < arguments.step_count:
-        loss = trainer.run_step(next(batches))
-        print_progress(f"step {trainer.step} loss {loss:.8f}")
-        if trainer.step % arguments.checkpoint_interval == 0:
-            if pending_save:
-                pending_save.result()
-            writer = CheckpointWriter(arguments.checkpoints, draft=f"step-{trainer.step}")
-            pending_save = dcp.async_save(
-                {"trainer": trainer}, storage_writer=writer, process_group=checkpoint_group
-            )
-    if pending_save:
-        pending_save.result()
+    while step < step_count and not should_stop:
+        loss, should_stop = trainer.run_step(next(batches))
+        step += 1
+        print_progress(f"step {step} loss {loss:.8f}")
+        if step < step_count and not should_stop:
+            manager.save(step, trainer.state)
+    version = manager.publish_step(step, trainer.state)
+    print_progress(f"published {version.path} at step {step}")
+    return step >= step_count
 
 
 def main() -> None:
@@ -125,18 +119,26 @@ def main() -> None:
     parser.add_argument("--corpus", default="corpus@latest", help="DATASET[@VERSION] of tokens")
     parser.add_argument("--checkpoints", default="language-model", help="dataset of checkpoints")
     parser.add_argument("--step-count", type=int, default=300)
-    parser.add_argument("--checkpoint-interval", type=int, default=50)
+    parser.add_argument("--snapshot-interval", type=int, default=2, help="in steps")
+    parser.add_argument("--checkpoint-interval", type=int, default=50, help="of durable versions")
+    parser.add_argument("--dropout", type=float, default=0.1)
     arguments = parser.parse_args()
 
     dist.init_process_group("gloo")
     torch.manual_seed(0)
-    # The named pin gives every rank, and every restart, the same version of the corpus.
-    with tidepool.open(arguments.corpus, pin=arguments.checkpoints) as corpus:
-        trainer = Trainer(corpus)
-        restore_latest_checkpoint(trainer, arguments.checkpoints)
-        train_model(trainer, arguments)
+    with (
+        # The named pin gives every rank, and every restart, the same version of the corpus.
+        tidepool.open(arguments.corpus, pin=arguments.checkpoints) as corpus,
+        CheckpointManager(
+            arguments.checkpoints,
+            snapshot_every_steps=arguments.snapshot_interval,
+            durable_every_steps=arguments.checkpoint_interval,
+            retain_count=3,
+        ) as manager,
+    ):
+        is_finished = train_model(Trainer(corpus, arguments.dropout), manager, arguments.step_count)
     dist.barrier()
-    if dist.get_rank() == 0:
+    if is_finished and dist.get_rank() == 0:
         corpus.client.release_pin(corpus.dataset, arguments.checkpoints)
     dist.destroy_process_group()
 

@@ -9,14 +9,15 @@ include(CMakePackageConfigHelpers)
 
 # Every object of the modules that implement include/tidepool is linked, whether referenced or not.
 add_library(tidepool_shared SHARED
-  $<TARGET_OBJECTS:tidepool_base> $<TARGET_OBJECTS:tidepool_format> $<TARGET_OBJECTS:tidepool_client>)
+  $<TARGET_OBJECTS:tidepool_base> $<TARGET_OBJECTS:tidepool_format> $<TARGET_OBJECTS:tidepool_client>
+  $<TARGET_OBJECTS:tidepool_snapshot>)
 set_target_properties(tidepool_shared PROPERTIES
   OUTPUT_NAME tidepool
   EXPORT_NAME tidepool
   VERSION ${PROJECT_VERSION}
   SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 target_compile_features(tidepool_shared PUBLIC cxx_std_23)
-target_link_libraries(tidepool_shared PRIVATE tidepool_client)
+target_link_libraries(tidepool_shared PRIVATE tidepool_snapshot)
 target_link_options(tidepool_shared
   PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.map)
 # A linker with a sysroot, such as conda's, does not find the dependencies through the RUNPATH.

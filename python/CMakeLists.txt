@@ -13,7 +13,7 @@ file(GLOB sources CONFIGURE_DEPENDS native/*.cc)
 nanobind_add_module(tidepool_python STABLE_ABI NOMINSIZE NOSTRIP NB_SUPPRESS_WARNINGS
   NB_DOMAIN tidepool ${sources})
 set_target_properties(tidepool_python PROPERTIES OUTPUT_NAME _native)
-target_link_libraries(tidepool_python PRIVATE tidepool_client)
+target_link_libraries(tidepool_python PRIVATE tidepool_snapshot)
 target_link_options(tidepool_python PRIVATE LINKER:--exclude-libs,ALL)
 
 if(NOT SKBUILD)
@@ -26,11 +26,11 @@ if(NOT SKBUILD)
   file(WRITE ${metadata_directory}/entry_points.txt
     "[fsspec.specs]\ntidepool = tidepool.fsspec:TidepoolFileSystem\n"
     "[lightning.pytorch.callbacks_factory]\n"
-    "tidepool = tidepool._lightning_callback:create_callback\n"
+    "tidepool = tidepool.lightning._callback:create_callback\n"
     "[pytorch_lightning.callbacks_factory]\n"
-    "tidepool = tidepool._lightning_callback:create_standalone_callback\n"
+    "tidepool = tidepool.lightning._callback:create_standalone_callback\n"
     "[lightning.fabric.callbacks_factory]\n"
-    "tidepool = tidepool._lightning_strategies:guard_strategies\n"
+    "tidepool = tidepool.lightning._strategies:guard_strategies\n"
     "[lightning_fabric.callbacks_factory]\n"
-    "tidepool = tidepool._lightning_strategies:guard_strategies\n")
+    "tidepool = tidepool.lightning._strategies:guard_strategies\n")
 endif()

@@ -17,13 +17,15 @@ from bench.harness.layout import Layout, TierSizes
 from bench.harness.networks import HostListNetwork, Network
 from bench.harness.rendezvous import Follower, Leader, Rendezvous
 from bench.harness.result import Result, build_result
-from bench.harness.run import Run
+from bench.harness.run import MachineReport, Run
 from bench.harness.scaling import scale_scenario
 from bench.harness.scenario import Scenario
 from bench.harness.settings import Settings
 from bench.harness.testbed import Testbed
 from bench.harness.validation import validate_scenario
 from bench.systems.registry import SYSTEMS
+from bench.timeline.summary import build_timeline
+from bench.timeline.trace import Trace
 
 _logger = logging.getLogger(__name__)
 
@@ -55,6 +57,7 @@ class Campaign:
     setup_timeout_s: float
     scratch_directory: Path | None
     log_directory: Path | None
+    has_timeline: bool
 
     async def execute_runs(self, on_result: Callable[[Result], None]) -> None:
         """Calls `on_result` on the leader after each run."""
@@ -77,12 +80,20 @@ class Campaign:
                         for endpoint in layout.endpoints
                         if endpoint.machine_index not in reports
                     ]
-                    on_result(
-                        _describe_run(testbed, contender)
-                        | build_result(scenario, list(reports.values()))
-                    )
+                    on_result(self._build_result(testbed, contender, list(reports.values())))
             await testbed.finish_phase("teardown", timeout_s=_TEARDOWN_TIMEOUT_S)
         await rendezvous.leave_group()
+
+    def _build_result(
+        self, testbed: Testbed, contender: Contender, reports: list[MachineReport]
+    ) -> Result:
+        result = _describe_run(testbed, contender) | build_result(testbed.scenario, reports)
+        if self.has_timeline:
+            trace = Trace(testbed.scenario, result, reports)
+            if self.log_directory:
+                trace.write_file(testbed.log_directory / "trace.json.gz")
+            result["timeline"] = build_timeline(trace)
+        return result
 
     async def _join_group(self) -> Rendezvous:
         if not isinstance(self.network, HostListNetwork):
@@ -156,6 +167,7 @@ class Campaign:
                 log_directory,
                 socket_directory=create_directory("/tmp"),
                 credentials=Credentials(data_directory / "credentials") if self.has_tls else None,
+                has_timeline=self.has_timeline,
             )
             resources.push_async_callback(testbed.kill_programs)
             await resources.enter_async_context(testbed.cleanup)

@@ -236,7 +236,7 @@ class FaultInjector:
 
 def _find_readers(jobs: Iterable[JobRunner], hosts: list[Endpoint]) -> list[Program]:
     return [
-        program for job in jobs for host, program in job.readers.programs.items() if host in hosts
+        program for job in jobs for program, host in job.readers.programs.items() if host in hosts
     ]
 
 

@@ -1,6 +1,7 @@
 """The life cycle of a scenario's job: start, restarts and end."""
 
 import asyncio
+from collections import Counter, defaultdict
 from typing import Any
 
 from bench.harness.errors import RunError
@@ -17,6 +18,7 @@ class JobRunner:
 
     def __init__(self, testbed: Testbed, system: System, job: Job) -> None:
         self.measurements = Measurements()
+        self.host_counters: dict[int, Counter[str]] = defaultdict(Counter)  # By host index.
         self._testbed = testbed
         self._system = system
         self._job = job
@@ -42,13 +44,11 @@ class JobRunner:
             f"{self._job.name}/resumed/{self._get_incarnation()}"
         )
         self._spec["earlier_incarnations"].append(
-            {"host_count": len(self.readers.hosts), "first_step": first_step or 0}
+            {"host_count": len(self.readers.rank_hosts), "first_step": first_step or 0}
         )
         if fault.new_slice_count and self._job.restore:
             self._spec["restore"]["slice_count"] = fault.new_slice_count
-        self.readers = self._create_readers(
-            expand_host_ranges(fault.new_hosts) or [host.index for host in self.readers.hosts]
-        )
+        self.readers = self._create_readers(self._list_restart_hosts(fault))
         if self._testbed.is_local(self.readers.hosts[0]):
             self.measurements.events["restarted"].append({"delay_s": fault.delay_s})
         self._execution = tasks.create_task(self._execute_job(start_s))
@@ -68,6 +68,17 @@ class JobRunner:
     def _get_incarnation(self) -> int:
         return len(self._spec["earlier_incarnations"])
 
+    def _list_restart_hosts(self, fault: Fault) -> list[int]:
+        """A destroyed host remains in the list if no spare is left, and then gets no reader."""
+        hosts = expand_host_ranges(fault.new_hosts) or [host.index for host in self.readers.hosts]
+        destroyed, used = self._testbed.destroyed_hosts, set(hosts)
+        spares = (
+            index
+            for index, group in enumerate(self._testbed.scenario.list_hosts())
+            if fault.uses_spares and group.spare and index not in used and index not in destroyed
+        )
+        return [next(spares, host) if host in destroyed else host for host in hosts]
+
     def _stop_execution(self) -> None:
         if self._execution:
             self._execution.cancel()
@@ -82,9 +93,9 @@ class JobRunner:
             raise RunError(f"destroy_hosts removes every host of job {name}")
 
         def handle_record(record: dict[str, Any], rank: int) -> None:
-            self.measurements.add_record(
-                record, incarnation=incarnation, rank=rank, host=hosts[rank].index
-            )
+            host = readers.rank_hosts[rank].index
+            self.measurements.add_record(record, incarnation=incarnation, rank=rank, host=host)
+            self.host_counters[host].update(record["counters"])
             for event, fields in record["events"]:
                 if event == "resumed":
                     testbed.announce_value(f"{name}/resumed/{incarnation}", int(fields["step"]))
@@ -93,7 +104,10 @@ class JobRunner:
                         f"{name}/step/{int(fields['step'])}", testbed.get_time_s()
                     )
 
-        return ReaderGroup(testbed, f"job-{name}-{incarnation}", hosts, handle_record)
+        readers = ReaderGroup(
+            testbed, f"job-{name}-{incarnation}", hosts, handle_record, self._job.ranks_per_host
+        )
+        return readers
 
     async def _execute_job(self, start_s: float) -> None:
         testbed, readers = self._testbed, self.readers
@@ -104,7 +118,7 @@ class JobRunner:
                 {
                     "incarnation": self._get_incarnation(),
                     "time_s": start_s,
-                    "host_count": len(readers.hosts),
+                    "host_count": len(readers.rank_hosts),
                 }
             )
         if unused_hosts := self._system.select_unused_hosts(readers.hosts):

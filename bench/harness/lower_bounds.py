@@ -1,6 +1,6 @@
 """Bounds that hold for every system, even one that knows all reads and faults in advance.
 
-journal/sweep-bounds.md derives them.
+journal/design/sweep-bounds.md derives them.
 """
 
 import itertools

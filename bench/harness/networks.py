@@ -32,8 +32,11 @@ class Network(ABC):
         """Returns an endpoint for each role, given the machines that are alive."""
 
     @abstractmethod
+    def read_link_counters(self, endpoints: list[Endpoint]) -> list[tuple[int, int]]:
+        """Returns the bytes that each of these local endpoints has received and sent so far."""
+
     def count_received_bytes(self, endpoints: list[Endpoint]) -> int:
-        """Returns the bytes that these local endpoints have received so far."""
+        return sum(received for received, _ in self.read_link_counters(endpoints))
 
     @asynccontextmanager
     async def connect_endpoints(self, endpoints: list[Endpoint]) -> AsyncIterator[None]:
@@ -74,9 +77,10 @@ class NamespaceNetwork(Network):
     def assign_endpoints(self, roles: Roles, machine_indexes: list[int]) -> list[Endpoint]:
         return _assign_subnet_addresses(roles, self._SUBNET)
 
-    def count_received_bytes(self, endpoints: list[Endpoint]) -> int:
+    def read_link_counters(self, endpoints: list[Endpoint]) -> list[tuple[int, int]]:
         counters = _read_device_counters()
-        return sum(counters[self._get_router_device(endpoint)][1] for endpoint in endpoints)
+        devices = (counters[self._get_router_device(endpoint)] for endpoint in endpoints)
+        return [(router_sent, router_received) for router_received, router_sent in devices]
 
     @asynccontextmanager
     async def connect_endpoints(self, endpoints: list[Endpoint]) -> AsyncIterator[None]:
@@ -137,6 +141,9 @@ class LoopbackNetwork(Network):
     def assign_endpoints(self, roles: Roles, machine_indexes: list[int]) -> list[Endpoint]:
         return _assign_subnet_addresses(roles, self._subnet)
 
+    def read_link_counters(self, endpoints: list[Endpoint]) -> list[tuple[int, int]]:
+        return [(0, 0)] * len(endpoints)  # The endpoints share one device.
+
     def count_received_bytes(self, endpoints: list[Endpoint]) -> int:
         return _read_device_counters()["lo"][0]
 
@@ -161,11 +168,12 @@ class HostListNetwork(Network):
             for (role, index), machine_index in zip(roles, machine_indexes, strict=False)
         ]
 
-    def count_received_bytes(self, endpoints: list[Endpoint]) -> int:
+    def read_link_counters(self, endpoints: list[Endpoint]) -> list[tuple[int, int]]:
         # Tunnels and bonds count the same packets as the devices below them.
         counters = _read_device_counters()
         del counters["lo"]
-        return max(received for received, _ in counters.values()) if endpoints else 0
+        received, sent = zip(*counters.values(), strict=True)
+        return [(max(received), max(sent))] * len(endpoints)
 
 
 def _assign_subnet_addresses(roles: Roles, subnet: ipaddress.IPv4Network) -> list[Endpoint]:
@@ -188,7 +196,7 @@ def _enable_packet_steering() -> None:
     """Makes the router process each flow on one CPU, as a network card's receive queues do.
 
     Otherwise a veth queues each packet on the CPU that sent it, and TCP takes the reordering
-    between those queues for loss. See journal/namespace-network.md.
+    between those queues for loss. See journal/design/namespace-network.md.
     """
     mask = sum(1 << cpu for cpu in os.sched_getaffinity(0))
     words = mask.to_bytes((mask.bit_length() + 7) // 8).hex(",", 4)

@@ -18,10 +18,16 @@ class ReaderGroup:
     """Runs the readers, and the barrier server, that belong on this machine."""
 
     def __init__(
-        self, testbed: Testbed, name: str, hosts: list[Endpoint], on_record: RecordHandler
+        self,
+        testbed: Testbed,
+        name: str,
+        hosts: list[Endpoint],
+        on_record: RecordHandler,
+        ranks_per_host: int = 1,
     ) -> None:
         self.hosts = hosts
-        self.programs: dict[Endpoint, Program] = {}
+        self.rank_hosts = [host for host in hosts for _ in range(ranks_per_host)]  # By rank.
+        self.programs: dict[Program, Endpoint] = {}
         self._testbed = testbed
         self._name = name
         self._on_record = on_record
@@ -34,8 +40,8 @@ class ReaderGroup:
         """Returns when the readers wait for their start time. `barrier_index` is unique per run."""
         barrier_address = await self._start_barrier_server(barrier_index)
         spec = spec | {
-            "host_count": len(self.hosts),
-            "host_names": [host.name for host in self.hosts],
+            "host_count": len(self.rank_hosts),
+            "host_names": [host.name for host in self.rank_hosts],
             "barrier_address": barrier_address,
         }
         spec_path = self._testbed.write_config(f"{self._name}.json", json.dumps(spec))
@@ -48,13 +54,14 @@ class ReaderGroup:
                 str(rank),
                 json.dumps(describe_store(host)),
             ]
-            self.programs[host] = self._testbed.add_program(self._name, host, command)
-            await self._attach_pipes(await self.programs[host].start_process(has_pipes=True), rank)
+            program = self._testbed.add_program(self._name, host, command)
+            self.programs[program] = host
+            await self._attach_pipes(await program.start_process(has_pipes=True), rank)
 
         await asyncio.gather(
             *(
                 launch_reader(rank, host)
-                for rank, host in enumerate(self.hosts)
+                for rank, host in enumerate(self.rank_hosts)
                 if self._testbed.is_local(host)
             )
         )
@@ -68,14 +75,14 @@ class ReaderGroup:
             standard_input.close()
 
     def kill_readers(self) -> None:
-        for program in self.programs.values():
+        for program in self.programs:
             program.kill_process()
 
     async def wait_for_readers(self) -> None:
         """Waits until the local readers have exited and their records have been handled."""
         await asyncio.gather(
             *map(asyncio.shield, self._output_tasks),
-            *(program.wait_for_exit() for program in self.programs.values()),
+            *(program.wait_for_exit() for program in self.programs),
         )
 
     async def _start_barrier_server(self, barrier_index: int) -> str:
@@ -88,7 +95,7 @@ class ReaderGroup:
             address = f"{coordinator.ip}:{port}"
             listen_address = coordinator.format_listen_address(port)
         if testbed.is_local(coordinator):
-            command = ["tidepool_bench", "barrier", listen_address, str(len(self.hosts))]
+            command = ["tidepool_bench", "barrier", listen_address, str(len(self.rank_hosts))]
             await testbed.add_program(f"{self._name}.barrier", coordinator, command).start_process()
         return address
 

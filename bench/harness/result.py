@@ -149,6 +149,7 @@ def _summarize_job(scenario: Scenario, job: Job, jobs: dict[str, Measurements]) 
     if job.publish:
         summary["publish_latency_s"] = summarize_histogram(histograms["publish_latency"], 1e6)
         summary["save_blocked_ms"] = summarize_histogram(histograms["save_blocked"], 1e3)
+        summary["skipped_save_count"] = measurements.counters["skipped_save_count"]
     if job.follow:
         publish_times = {
             event["generation"]: event["time_s"]

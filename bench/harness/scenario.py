@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from typing import Any, Literal
 
 MIB = 1 << 20
+FLASH_MIB_S = 500  # Of each host.
 
 HostRanges = list[tuple[int, int]]
 
@@ -99,6 +100,7 @@ class Follow:
 class Job:
     name: str
     hosts: HostRanges
+    ranks_per_host: int = 1
     start_s: float = 0
     step_count: int = 0
     compute_ms: float = 0
@@ -134,6 +136,7 @@ class Fault:
     one_way: bool = False
     destroy_hosts: HostRanges = field(default_factory=list)
     new_hosts: HostRanges = field(default_factory=list)
+    uses_spares: bool = False
     new_slice_count: int = 0
     delay_s: float = 0
     erase_flash: bool = False
@@ -162,6 +165,7 @@ class Scenario:
     purpose: str = ""
     seed: int = 0
     timeout_s: float = 0
+    hosts_per_rack: int = 0
     warm_datasets: list[str] = field(default_factory=list)
     source: Source = field(default_factory=Source)
     regional: Regional = field(default_factory=Regional)

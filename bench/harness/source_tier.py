@@ -60,10 +60,13 @@ class SourceTier:
             endpoint, Port.SOURCE, method, path, body, self._testbed.get_tls_context()
         )
 
+    async def read_statistics(self, endpoint: Endpoint) -> dict[str, int]:
+        return dict(json.loads(await self._send_request(endpoint, "GET", "/_admin/stats")))
+
     async def read_counters(self) -> Counter[str]:
         counters: Counter[str] = Counter()
         for endpoint in self._endpoints:
-            stats = json.loads(await self._send_request(endpoint, "GET", "/_admin/stats"))
+            stats = await self.read_statistics(endpoint)
             for name in ("read_bytes", "written_bytes", "request_count", *_CONNECTION_COUNTERS):
                 counters[f"source_{name}"] += stats.get(name, 0)  # --other-build may lack it.
         return counters

@@ -93,12 +93,13 @@ class Testbed:
     socket_directory: Path  # Separate, because Unix socket paths are limited to 107 bytes.
     credentials: Credentials | None = None  # Set with --tls.
     binary_directory: Path | None = None  # Searched for programs before PATH.
+    has_timeline: bool = False
     origin_ns: int = 0  # The end of set-up on this machine's monotonic clock.
     services: list[Service] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
     destroyed_hosts: set[int] = field(default_factory=set)
     cleanup: contextlib.AsyncExitStack = field(default_factory=contextlib.AsyncExitStack)
-    _programs: list[Program] = field(default_factory=list)
+    programs: dict[Program, Endpoint] = field(default_factory=dict)
 
     @property
     def is_leader(self) -> bool:
@@ -159,7 +160,7 @@ class Testbed:
             self.log_directory / f"{endpoint.name}.{name}.log",
             self.record_failure,
         )
-        self._programs.append(program)
+        self.programs[program] = endpoint
         return program
 
     def add_service(self, name: str, endpoint: Endpoint, port: int, command: Command) -> Service:
@@ -176,6 +177,9 @@ class Testbed:
             self.credentials.get_settings(role) if self.credentials else {"security.insecure": True}
         )
         config = {"listen": endpoint.format_listen_address(port), **security}
+        config |= {
+            key: value for key, value in self.settings.items() if key.startswith("security.")
+        }
         path = self.write_config(f"{endpoint.name}.{name}.toml", format_toml(config | settings))
         return self.add_service(name, endpoint, port, ["tidepool", role, "--config", path])
 
@@ -188,9 +192,9 @@ class Testbed:
         ]
 
     async def kill_programs(self) -> None:
-        for program in self._programs:
+        for program in self.programs:
             program.kill_process()
-        await asyncio.gather(*(program.wait_for_exit() for program in self._programs))
+        await asyncio.gather(*(program.wait_for_exit() for program in self.programs))
 
     def record_failure(self, message: str) -> None:
         """Fails the run. The first failure during set-up also ends the run on every machine."""

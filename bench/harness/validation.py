@@ -18,7 +18,7 @@ _TRIGGER_FIELDS = ("at_s", "at_step", "after_previous_s")
 _COMMON_FAULT_FIELDS = {"kind", "job", "duration_s", "period_s", "repeat_count", *_TRIGGER_FIELDS}
 _HOST_FIELDS = {"hosts", "stagger_s"}
 FAULT_FIELDS = {
-    "restart_job": {"destroy_hosts", "delay_s", "new_hosts", "new_slice_count"},
+    "restart_job": {"destroy_hosts", "delay_s", "new_hosts", "uses_spares", "new_slice_count"},
     "kill_job": set(),
     "pause_cache": _HOST_FIELDS,
     "pause_reader": _HOST_FIELDS,
@@ -45,6 +45,7 @@ def validate_scenario(scenario: Scenario) -> None:
     for index, job in enumerate(scenario.jobs):
         _check_hosts(scenario, job.hosts, f"jobs.{index}.hosts")
         _require(job.hosts, f"jobs.{index}.hosts must not be empty")
+        _require(job.ranks_per_host, f"jobs.{index}.ranks_per_host must be at least 1")
         _check_streams(scenario, job, f"jobs.{index}")
         _check_activities(scenario, job, f"jobs.{index}")
     for index, fault in enumerate(scenario.faults):
@@ -161,3 +162,4 @@ def _check_fault(scenario: Scenario, fault: Fault, path: str) -> None:
         not set(expand_host_ranges(fault.destroy_hosts)) & set(expand_host_ranges(fault.new_hosts)),
         f"{path}.new_hosts overlaps destroy_hosts",
     )
+    _require(not (fault.uses_spares and fault.new_hosts), f"{path}.uses_spares excludes new_hosts")

@@ -60,13 +60,13 @@ WORKLOADS: list[Callable[[Path, Bytes], list[slice]]] = [
 
 
 @contextlib.contextmanager
-def mount_dataset(binary: str, mountpoint: Path) -> Iterator[Path]:
+def mount_dataset(binary: str, dataset: str, mountpoint: Path) -> Iterator[Path]:
     mountpoint.mkdir()
-    command = [binary, "mount", "weights", str(mountpoint)]
+    command = [binary, "mount", dataset, str(mountpoint)]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:
             assert process.stdout and process.stdout.readline(), f"{command} failed"
-            yield mountpoint / "object"
+            yield mountpoint
         finally:
             process.terminate()
 
@@ -84,7 +84,8 @@ def main() -> None:
         cluster.publish("weights", {"object": content.data})
         cluster.run("cat", "weights/object")
         paths = {
-            binary: stack.enter_context(mount_dataset(binary, directory / str(index)))
+            binary: stack.enter_context(mount_dataset(binary, "weights", directory / str(index)))
+            / "object"
             for index, binary in enumerate(sys.argv[1:] or ["tidepool"])
         }
         for _, workload, binary in itertools.product(range(REPEAT_COUNT), WORKLOADS, paths):

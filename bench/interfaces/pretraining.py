@@ -25,7 +25,7 @@ from bench.interfaces.pretraining_rank import DATASET, SHARD_TOKEN_COUNT, create
 from tests.support.cluster import Cluster, send_http_request
 from tests.support.trees import MIB
 
-SYSTEMS = ("local", "tidepool", "tidepool-full")
+SYSTEMS = ("local", "tidepool", "tidepool-full", "tidepool-streams")
 SHARD_SIZE = 2 * SHARD_TOKEN_COUNT
 PEER_COUNT = 2  # Hosts without a rank: the paused one and the killed one.
 PAUSE_SECONDS = 3

@@ -52,9 +52,9 @@ def iterate_batches(arguments: argparse.Namespace) -> Iterator[tuple[int, torch.
         loader = torch.utils.data.DataLoader(windows, sampler=sampler, **options)
         set_epoch = sampler.set_epoch
     else:
-        order: Any = {"shuffle": "full"} if arguments.system == "tidepool-full" else {}
+        shuffle = arguments.system.partition("-")[2] or True
         dataset = TokenWindowDataset(
-            DATASET, arguments.stride + 1, stride=arguments.stride, **order
+            DATASET, arguments.stride + 1, stride=arguments.stride, shuffle=shuffle
         )
         loader = DataLoader(dataset, **options)
         set_epoch = loader.set_epoch

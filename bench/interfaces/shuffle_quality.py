@@ -1,46 +1,60 @@
-"""Compares how well the block shuffle and the full shuffle mix a dataset that is sorted by topic.
+"""Compares how well the shuffles mix a dataset that is sorted by topic.
 
 Usage: ./dev exec python -m bench.interfaces.shuffle_quality
 """
 
-import numpy as np
+import itertools
 
-from tidepool.torch._order import DatasetOrder, choose_block_lengths
+import numpy as np
+import numpy.typing as npt
+
+from tidepool.loading._order import DatasetOrder, choose_block_lengths
+from tidepool.loading._streams import choose_stream_lengths
 
 WINDOW_SIZE = 8192
-BATCH_SIZE = 1024  # Of the whole job: 4 million tokens.
-STEP_COUNT = 2000
+BATCH_SIZES = (1024, 65_536)  # Of the whole job.
+SAMPLE_COUNT = 1 << 22
+SPAN_STEP_COUNT = 32
 TOPIC_COUNT = 16  # Each shard has one topic.
 SHARD_WINDOW_COUNT = (64 << 20) // WINDOW_SIZE
 DATASET_SIZES = {"2 GiB": 2 << 30, "64 GiB": 64 << 30, "600 TB": 600 * 10**12}
 
 
-def measure_order(order: DatasetOrder) -> tuple[float, float, float]:
-    """Returns means over the batches: distinct shards, topic distance and adjacent windows."""
-    step_count = min(STEP_COUNT, order.sample_count // BATCH_SIZE)
-    indexes = order.map_positions(0, np.arange(step_count * BATCH_SIZE, dtype=np.uint64))
-    batches = np.sort(indexes.astype(np.int64).reshape(step_count, BATCH_SIZE))
-    shards = batches // SHARD_WINDOW_COUNT
-    topic_counts = np.array([np.bincount(row % TOPIC_COUNT, None, TOPIC_COUNT) for row in shards])
+def compute_topic_distance(shards: npt.NDArray[np.int64], length: int) -> float:
+    """Returns the mean total variation distance of the topics of `length` successive samples."""
+    length = min(length, len(shards))
+    rows = shards[: len(shards) // length * length].reshape(-1, length) % TOPIC_COUNT
+    topic_counts = np.array([np.bincount(row, None, TOPIC_COUNT) for row in rows])
+    return float(abs(topic_counts / length - 1 / TOPIC_COUNT).sum(axis=1).mean() / 2)
+
+
+def measure_order(order: DatasetOrder, batch_size: int) -> str:
+    count = min(SAMPLE_COUNT, order.sample_count) // batch_size * batch_size
+    indexes = order.map_positions(0, np.arange(count, dtype=np.uint64)).astype(np.int64)
+    shards = indexes // SHARD_WINDOW_COUNT
+    batches = np.sort(shards.reshape(-1, batch_size))
+    shard_count = 1 + np.count_nonzero(np.diff(batches)) / len(batches)
     return (
-        1 + np.count_nonzero(np.diff(shards)) / step_count,
-        abs(topic_counts / BATCH_SIZE - 1 / TOPIC_COUNT).sum(axis=1).mean() / 2,
-        (np.diff(batches) == 1).mean(),
+        f"{shard_count:16.0f}{compute_topic_distance(shards, batch_size):16.3f}"
+        f"{compute_topic_distance(shards, SPAN_STEP_COUNT * batch_size):16.3f}"
     )
 
 
 def main() -> None:
-    print(f"{'data':8}{'order':12}{'shards a batch':>16}{'topic distance':>16}{'adjacent':>10}")
-    for name, size in DATASET_SIZES.items():
+    print(
+        f"{'data':8}{'batch':>6} {'order':12}{'shards a batch':>16}{'topic distance':>16}", end=""
+    )
+    print(f"{f'of {SPAN_STEP_COUNT} batches':>16}")
+    for (name, size), batch_size in itertools.product(DATASET_SIZES.items(), BATCH_SIZES):
         count = size // WINDOW_SIZE
+        block_length, stream_count = choose_stream_lengths(count, WINDOW_SIZE, None)
         orders = {
             "full": DatasetOrder(count, "", 0, True),
             "block": DatasetOrder(count, "", 0, True, *choose_block_lengths(count, WINDOW_SIZE)),
-            "unshuffled": DatasetOrder(count, "", 0, False),
+            "streams": DatasetOrder(count, "", 0, True, block_length, stream_count=stream_count),
         }
         for order_name, order in orders.items():
-            shards, distance, adjacent = measure_order(order)
-            print(f"{name:8}{order_name:12}{shards:16.0f}{distance:16.3f}{adjacent:10.2%}")
+            print(f"{name:8}{batch_size:6} {order_name:12}{measure_order(order, batch_size)}")
 
 
 if __name__ == "__main__":

@@ -2,19 +2,16 @@
 // line, "COMMAND START_NS", starts it at that CLOCK_MONOTONIC time, and prints the seconds from
 // that time to the end of each operation, and the bytes that each node has received.
 #include <CLI/CLI.hpp>
-#include <cstdlib>
 #include <iostream>
 #include <list>
-#include <print>
 #include <ranges>
 
 #include "control/host_agent.h"
 #include "control/meta_client.h"
-#include "control/pin_session.h"
-#include "control/process_table_testing.h"
 #include "format/blob_name.h"
 #include "format/fragment_writer.h"
 #include "io/event_loop.h"
+#include "simulated_host.h"
 #include "source/manifest_io.h"
 
 namespace tidepool {
@@ -24,8 +21,6 @@ constexpr size_t kOpensPerHost = 8;
 constexpr size_t kOtherMemberCount = 2;  // The host and the regional node of `tidepool up`.
 constexpr Duration kArrivalSpread = 300ms;
 constexpr Duration kHeartbeatHostArrivalSpread = 10s;
-constexpr size_t kHostsPerRack = 32;
-constexpr uint16_t kFirstPort = 7500;
 
 struct Options {
   std::vector<Address> metadata;
@@ -40,119 +35,6 @@ struct Options {
   bool sends_only_heartbeats = false;
   bool is_compact = true;
   Security security;
-};
-
-template <typename T>
-T GetValueOrExit(Result<T> result) {
-  if (!result) {
-    std::println(stderr, "{}", result.error().message);
-    std::_Exit(1);
-  }
-  return std::move(result).value();
-}
-
-std::string GetHostName(size_t index) { return std::format("load-{:05}", index); }
-
-// The addresses have 29 bytes, like a short DNS name, and are on the loopback network.
-Member MakeMember(size_t index, size_t thread_count) {
-  Member member{.name = GetHostName(index),
-                .rack = std::format("rack-{:04}", index / kHostsPerRack),
-                .capacity = 8'000'000'000'000};
-  const std::string host = std::format("::ffff:127.{}.{}.{}", 100 + (index / 16384),
-                                       100 + (index / 128 % 128), 100 + (index % 128));
-  for (size_t thread = 0; thread < thread_count; ++thread)
-    member.addresses.Append(FormatHostPort(host, kFirstPort + thread));
-  return member;
-}
-
-// The machine's real process table under a boot id of its own, as a separate machine would have.
-class HostProcessTable final : public SimulatedProcessTable {
- public:
-  explicit HostProcessTable(std::string boot_id) : boot_id_(std::move(boot_id)) {}
-
-  [[nodiscard]] ProcessIdentity GetOwnIdentity() const override {
-    return ReplaceBootId(own_identity_, boot_id_);
-  }
-  [[nodiscard]] std::optional<ProcessIdentity> FindProcess(int32_t pid) const override {
-    return system_.FindProcess(pid).transform(std::bind_back(ReplaceBootId, boot_id_));
-  }
-  [[nodiscard]] bool HasExited(const ProcessIdentity& process) const override {
-    return system_.HasExited(ReplaceBootId(process, own_identity_.boot_id));
-  }
-
- private:
-  static ProcessIdentity ReplaceBootId(ProcessIdentity process, const std::string& boot_id) {
-    process.boot_id = boot_id;
-    return process;
-  }
-
-  const ProcessTable& system_ = GetSystemProcessTable();
-  ProcessIdentity own_identity_ = system_.GetOwnIdentity();
-  std::string boot_id_;
-};
-
-// Sends a node's heartbeats and pin reports, and holds no member list: one machine has no memory
-// for 16,384 lists of 16,384 members.
-class HeartbeatHost {
- public:
-  HeartbeatHost(Runtime& runtime, std::shared_ptr<RpcClient> rpc, const Options& options,
-                size_t index)
-      : runtime_(runtime),
-        rpc_(std::move(rpc)),
-        options_(options),
-        member_(MakeMember(index, options.thread_count)) {}
-
-  // Returns after the first reply of each metadata node.
-  Task<> Start() {
-    for (const Address& address : options_.metadata) tasks_.Spawn(SendHeartbeats(address));
-    while (connected_count_ < options_.metadata.size()) co_await runtime_.clock().Sleep(500ms);
-    tasks_.Spawn(SynchronizePins());
-  }
-
-  Task<> Stop() {
-    tasks_.CancelAll();
-    co_return;
-  }
-
- private:
-  Task<> SendHeartbeats(Address address) {
-    wire::HeartbeatT heartbeat{
-        .member = SerializeToString(EncodeMember(member_, options_.is_compact)),
-        .boot_id = member_.name,
-        .session_id = pins_.id()};
-    for (bool is_connected = false;;) {
-      const TimePoint start = runtime_.clock().Now();
-      const auto reply = DecodeReply<wire::HeartbeatReplyT>(co_await rpc_->CallUnary(
-          address, kHeartbeat.GetId(), {Serialize(heartbeat)}, 2 * kMaxHeartbeatInterval));
-      if (reply) {
-        if (!std::exchange(is_connected, true)) ++connected_count_;
-        heartbeat.member_list_number = reply->member_list_number;
-        if (options_.is_compact) heartbeat.interval_ms = reply->interval_ms;
-        interval_ = std::max<Duration>(heartbeat.interval_ms * 1ms, kHeartbeatInterval);
-      }
-      co_await runtime_.clock().SleepUntil(start + (reply ? 100ms : 2s));
-    }
-  }
-
-  Task<> SynchronizePins() {
-    while (true) {
-      std::ignore = co_await pins_.Synchronize();
-      co_await runtime_.clock().Sleep(ComputePinSynchronizationInterval(interval_));
-    }
-  }
-
-  Runtime& runtime_;
-  std::shared_ptr<RpcClient> rpc_;
-  const Options& options_;
-  Member member_;
-  MetaChannel service_{runtime_, *rpc_, options_.metadata, 10s};
-  HostProcessTable processes_{member_.name};
-  PinMarkers markers_{runtime_, processes_};
-  PinSession pins_{
-      runtime_, service_, {.host = member_.name, .boot_ids = {member_.name}, .markers = &markers_}};
-  size_t connected_count_ = 0;
-  Duration interval_ = kHeartbeatInterval;
-  TaskGroup tasks_;
 };
 
 class BenchmarkHost {
@@ -292,7 +174,9 @@ Task<> RunCommands(Runtime& runtime, const Options& options) {
     }
     if (index % options.hosts_per_connection == 0)
       rpc = std::make_shared<RpcClient>(runtime, options.security);
-    heartbeat_hosts.emplace_back(runtime, rpc, options, options.first_host + index);
+    heartbeat_hosts.emplace_back(runtime, rpc, options.metadata,
+                                 MakeMember(options.first_host + index, options.thread_count),
+                                 options.is_compact);
   }
   std::string command;
   int64_t start_ns = 0;

@@ -26,6 +26,7 @@ struct Arguments {
   double source_p99_ms = 100;
   double compute_ms = 500;
   double pause_s = 0;
+  size_t joining_host_count = 0;
   uint64_t read_kib = 1024;
   double sigma = 0;
   bool warms_ranges = false;
@@ -55,6 +56,23 @@ double GetMeanMiB(ReadCluster& cluster, auto CacheStats::* statistic) {
   return sum / kMiB / static_cast<double>(cluster.hosts().size());
 }
 
+// Gives every process a member list without the last `omitted_count` hosts.
+void SetMemberList(ReadCluster& cluster, size_t omitted_count) {
+  auto list = std::make_shared<MemberList>();
+  for (size_t index = 0; index + omitted_count < cluster.hosts().size(); ++index)
+    list->members.push_back(cluster.hosts()[index].member);
+  const auto placement = std::make_shared<Placement>(std::move(list));
+  for (ClusterMachine& host : cluster.hosts()) {
+    host.node->engine.SetPlacement(placement);
+    host.client->engine.SetPlacement(placement);
+  }
+}
+
+Task<> JoinHostsAfter(ReadCluster& cluster, Duration delay) {
+  co_await cluster.clock().Sleep(delay);
+  SetMemberList(cluster, 0);
+}
+
 Status SimulateEpochs(Arguments arguments) {
   ReadClusterOptions& options = arguments.cluster;
   options.memory_size = arguments.memory_mib * kMiB;
@@ -64,7 +82,10 @@ Status SimulateEpochs(Arguments arguments) {
   options.link_rates = {arguments.link_mib_s * kMiB};
   options.source_limits = {};
   arguments.job.compute_time = FromSeconds(arguments.compute_ms / 1000);
+  if (arguments.joining_host_count >= options.host_count)
+    return MakeError(ErrorCode::kInvalidArgument, "--joining-hosts must be less than --hosts");
   ReadCluster cluster(options);
+  if (arguments.joining_host_count > 0) SetMemberList(cluster, arguments.joining_host_count);
   const std::vector<ChunkPtr> chunks = cluster.AddDataset(arguments.data_mib * kMiB);
   const std::vector<DatasetRange> ranges = MakeRanges(arguments);
   const Status status = cluster.simulator().Run(ReadDatasetOnce(
@@ -81,6 +102,7 @@ Status SimulateEpochs(Arguments arguments) {
   if (arguments.pause_s > 0) {
     faults.Spawn(PauseNode(cluster, cluster.hosts().back(), 5s, FromSeconds(arguments.pause_s)));
   }
+  if (arguments.joining_host_count > 0) faults.Spawn(JoinHostsAfter(cluster, 5s));
   const uint64_t request_count = cluster.source_limiter().counters().read_request_count.value();
   const auto result = cluster.simulator().Run(RunEpochs(cluster, chunks, ranges, arguments.job));
   if (!result) return std::unexpected(result.error());
@@ -125,6 +147,8 @@ int RunMain(int argument_count, char** argument_values) {
   app.add_option("--prefetch-steps", arguments.job.prefetch_steps);
   app.add_option("--announce-steps", arguments.job.announce_steps);
   app.add_option("--pause-s", arguments.pause_s, "Pauses one node")->check(CLI::NonNegativeNumber);
+  app.add_option("--joining-hosts", arguments.joining_host_count,
+                 "Hosts that own nothing until 5 s after the job's start");
   CLI11_PARSE(app, argument_count, argument_values);
 
   const Status status = SimulateEpochs(arguments);

@@ -19,7 +19,8 @@ CheckpointSaver::CheckpointSaver(const HostContext& host, const PublishSpec& spe
         GenerateState(AgreeOnNextGeneration(), live_state_);
       }) {}
 
-void CheckpointSaver::SaveCheckpoint(uint64_t step) {
+void CheckpointSaver::SaveIfDue(uint64_t step) {
+  if (step % spec_.every_steps != 0) return;
   generator_.join();
   const Duration start_time = host_.clock.GetTime();
   if (publisher_.joinable()) publisher_.join();
@@ -30,6 +31,7 @@ void CheckpointSaver::SaveCheckpoint(uint64_t step) {
   });
   staged_state_.generation = live_state_.generation;
   host_.recorder.RecordDuration("save_blocked", host_.clock.GetTime() - start_time);
+  host_.RecordPhase("save", start_time, step);
 
   publisher_ = std::jthread(&CheckpointSaver::PublishStagedState, this, step);
   generator_ = std::jthread([this] { GenerateState(live_state_.generation + 1, live_state_); });
@@ -65,16 +67,7 @@ void CheckpointSaver::PublishStagedState(uint64_t step) {
                    const std::span source = staged_state_.buffers.at(object);
                    std::ranges::copy(source.subspan(offset, output.size()), output.begin());
                  });
-  if (host_.rank != 0) return;
-
-  const Duration end_time = host_.clock.GetTime();
-  host_.recorder.RecordDuration("publish_latency", end_time - start_time);
-  host_.recorder.RecordEvent("published",
-                             {{"generation", generation}, {"time_s", ToSeconds(end_time)}});
-  if (spec_.retain_count > 0) {
-    RetryRefusals("delete versions of " + dataset_.name,
-                  [&] { return host_.store.DeleteOldVersions(dataset_, spec_.retain_count); });
-  }
+  if (host_.rank == 0) FinishPublish(host_, spec_, generation, start_time);
 }
 
 }  // namespace tidepool::bench

@@ -9,17 +9,24 @@
 
 namespace tidepool::bench {
 
+// Every host of the job makes the same calls. The destructor waits for the last version.
+class StateSaver {
+ public:
+  virtual ~StateSaver() = default;
+
+  // Precedes `step`, or follows the last step if that is the job's `step_count`.
+  virtual void SaveIfDue(uint64_t step) = 0;
+};
+
 // Saves one host's part of a job's state as a training process does: the step waits while the state
-// is copied into reused buffers, and a background thread publishes the copy. Every host of the job
-// makes the same calls. Not thread-safe.
-class CheckpointSaver {
+// is copied into reused buffers, and a background thread publishes the copy. Not thread-safe.
+class CheckpointSaver final : public StateSaver {
  public:
   // Generates the state of the first save in the background.
   CheckpointSaver(const HostContext& host, const PublishSpec& spec);
 
   // Waits for the previous publish, copies the state and starts to publish it as that of `step`.
-  // The destructor waits for the last publish.
-  void SaveCheckpoint(uint64_t step);
+  void SaveIfDue(uint64_t step) override;
 
  private:
   // The content of the objects that this host writes in one generation.

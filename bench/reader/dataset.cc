@@ -26,8 +26,9 @@ Result<VersionLabel> ParseVersionLabel(const std::string& text) {
 }
 
 std::vector<uint64_t> Dataset::GetObjectGenerations(uint64_t generation) const {
+  std::vector<uint64_t> generations(object_sizes.size(), changed_fraction < 1 ? 0 : generation);
+  if (changed_fraction >= 1) return generations;
   const uint64_t total_bytes = std::reduce(object_sizes.begin(), object_sizes.end());
-  std::vector<uint64_t> generations(object_sizes.size(), 0);
   for (uint64_t current = 1; current <= generation; ++current) {
     double remaining_bytes = changed_fraction * static_cast<double>(total_bytes);
     for (uint64_t index = 0; index < generations.size() && remaining_bytes > 0; ++index) {

@@ -23,6 +23,13 @@ struct HostContext {
   const Barrier& step_barrier;
   const Barrier& publish_barrier;
 
+  // Records that this host's share of a phase ends now. timeline/phases.py lists the names.
+  void RecordPhase(const std::string& name, Duration start_time, uint64_t step = 0) const {
+    recorder.RecordEvent(name + "_ended", {{"step", step},
+                                           {"start_s", ToSeconds(start_time)},
+                                           {"end_s", ToSeconds(clock.GetTime())}});
+  }
+
   // Pins the latest version of a dataset and records the latency.
   [[nodiscard]] std::unique_ptr<PinnedVersion> PinDataset(size_t dataset_index) const {
     const Dataset& dataset = job.datasets[dataset_index];

@@ -21,7 +21,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamSpec, dataset_index, order, weight, ran
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MixtureChange, at_step, weights, redraw_zipf_ranks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreSpec, dataset_index, slice_count, range_sizes,
                                    start_spread_ms, declares_group)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishSpec, dataset_index, every_steps, retain_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishSpec, dataset_index, every_steps, retain_count,
+                                   snapshot_every_steps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FollowSpec, dataset_index, poll_ms, range_sizes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Incarnation, host_count, first_step)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpec, kind, job_index, seed, host_count,
@@ -30,8 +31,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobSpec, kind, job_index, seed, 
                                                 has_barrier, reads_per_step, prefetch_steps,
                                                 announce_steps, streams, mixture_changes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, ca_file, certificate_file, key_file)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreSpec, kind, config_path, source_urls,
-                                                proxy_url, tls_files, peer_addresses)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreSpec, kind, config_path, snapshot_datasets,
+                                                source_urls, proxy_url, tls_files, peer_addresses)
 // NOLINTEND
 
 JobSpec LoadJobSpec(const std::filesystem::path& path) {

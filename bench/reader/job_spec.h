@@ -42,6 +42,7 @@ struct PublishSpec {
   size_t dataset_index = 0;
   uint64_t every_steps = 1;
   uint64_t retain_count = 0;  // 0 retains every version.
+  uint64_t snapshot_every_steps = 0;
 };
 
 struct FollowSpec {
@@ -93,12 +94,13 @@ struct TlsFiles {
 
 // How one host reaches the system under test.
 struct StoreSpec {
-  std::string kind;                         // "tidepool", "http", "tcp" or "null".
-  std::string config_path;                  // tidepool: the client configuration.
-  std::vector<std::string> source_urls;     // http: the source servers.
-  std::string proxy_url;                    // http: if set, object reads are sent here.
-  TlsFiles tls_files;                       // http: for https URLs.
-  std::vector<std::string> peer_addresses;  // tcp: the byte servers.
+  std::string kind;                            // "tidepool", "http", "tcp" or "null".
+  std::string config_path;                     // tidepool: the client configuration.
+  std::vector<std::string> snapshot_datasets;  // tidepool: those that have snapshot memory.
+  std::vector<std::string> source_urls;        // http: the source servers.
+  std::string proxy_url;                       // http: if set, object reads are sent here.
+  TlsFiles tls_files;                          // http: for https URLs.
+  std::vector<std::string> peer_addresses;     // tcp: the byte servers.
 };
 
 // Both functions throw on malformed input.

@@ -31,6 +31,7 @@ void PublishVersion(const HostContext& host, const Dataset& dataset, const Versi
     if (rank == host.rank) own_objects.push_back(object);
   }
 
+  const Duration start_time = host.clock.GetTime();
   std::unique_ptr<VersionWriter> writer;
   for (uint64_t attempt_index = 0;; ++attempt_index) {
     Status status;
@@ -41,6 +42,7 @@ void PublishVersion(const HostContext& host, const Dataset& dataset, const Versi
           operation, [&] { return host.store.CreateWriter(dataset, label, attempt, host.rank); });
       status = WriteObjects(host, own_objects, read_content, *writer);
       if (!status && !status.error().IsRetryable()) GetValueOrThrow(operation, status);
+      if (status) host.RecordPhase("upload", start_time, label.step);
     }
     const bool was_refused = host.publish_barrier.ReduceMaximum(status ? 0 : 1) != 0;
     if (!was_refused) break;
@@ -52,6 +54,20 @@ void PublishVersion(const HostContext& host, const Dataset& dataset, const Versi
     RetryRefusals(operation, [&] { return writer->CommitVersion(ranks); });
   }
   host.publish_barrier.WaitForAllHosts();
+}
+
+void FinishPublish(const HostContext& host, const PublishSpec& spec, uint64_t generation,
+                   Duration start_time) {
+  const Dataset& dataset = host.job.datasets[spec.dataset_index];
+  const Duration end_time = host.clock.GetTime();
+  host.recorder.RecordDuration("publish_latency", end_time - start_time);
+  host.RecordPhase("publish", start_time, generation);
+  host.recorder.RecordEvent("published",
+                            {{"generation", generation}, {"time_s", ToSeconds(end_time)}});
+  if (spec.retain_count > 0) {
+    RetryRefusals("delete versions of " + dataset.name,
+                  [&] { return host.store.DeleteOldVersions(dataset, spec.retain_count); });
+  }
 }
 
 }  // namespace tidepool::bench

@@ -19,4 +19,8 @@ inline uint64_t GetWriterRank(const JobSpec& job, uint64_t object_index) {
 void PublishVersion(const HostContext& host, const Dataset& dataset, const VersionLabel& label,
                     const ContentReader& read_content);
 
+// Runs on rank 0 once a version is visible: records the publish, and applies the retention.
+void FinishPublish(const HostContext& host, const PublishSpec& spec, uint64_t generation,
+                   Duration start_time);
+
 }  // namespace tidepool::bench

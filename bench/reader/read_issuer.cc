@@ -69,7 +69,15 @@ void ReadIssuer::StartRead(PinnedVersion& version, ObjectRange range, Duration s
             .object_generation = version.GetObjectGeneration(range.object_index),
             .buffer = buffers_.AcquireBuffer(range.length)};
   const std::span<std::byte> destination = std::span(read.buffer).first(range.length);
-  auto on_complete = [this, scheduled_time, &group, read = std::move(read)](Status status) mutable {
+  auto on_complete = [this, scheduled_time, &group, is_snapshot = version.IsSnapshot(),
+                      read = std::move(read)](Status status) mutable {
+    if (!status && is_snapshot) {
+      if (!group.has_lost_snapshot.exchange(true))
+        std::println(stderr, "snapshot of {}: {}", read.dataset.name, status.error().message);
+      buffers_.ReleaseBuffer(std::move(read.buffer));
+      group.RemoveRead();
+      return;
+    }
     recorder_.RecordDuration("read_latency", clock_.GetTime() - scheduled_time);
     unverified_reads_.AddRead();
     verifier_.SubmitTask([this, read = std::move(read), status = std::move(status)] mutable {
@@ -82,13 +90,15 @@ void ReadIssuer::StartRead(PinnedVersion& version, ObjectRange range, Duration s
   version.StartRead(range, destination, std::move(on_complete));
 }
 
-void ReadIssuer::ReadRanges(PinnedVersion& version, std::span<const ObjectRange> ranges) {
+bool ReadIssuer::ReadRanges(PinnedVersion& version, std::span<const ObjectRange> ranges) {
   ReadGroup group;
   for (const ObjectRange& range : ranges) {
     group.WaitUntilAtMost(kBulkReadsInFlight - 1);
+    if (group.has_lost_snapshot) break;
     StartRead(version, range, clock_.GetTime(), group);
   }
   group.WaitUntilAtMost(0);
+  return !group.has_lost_snapshot;
 }
 
 void ReadIssuer::VerifyRead(Read read, const Status& status) {

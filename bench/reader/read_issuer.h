@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <map>
 #include <mutex>
@@ -32,6 +33,8 @@ class ReadGroup {
   bool IsEmpty();
   void WaitUntilAtMost(size_t read_count);
 
+  std::atomic<bool> has_lost_snapshot = false;
+
  private:
   std::mutex mutex_;
   std::condition_variable read_removed_;
@@ -50,8 +53,9 @@ class ReadIssuer {
   void StartRead(PinnedVersion& version, ObjectRange range, Duration scheduled_time,
                  ReadGroup& group);
 
-  // Reads `ranges` in order, with kBulkReadsInFlight at a time.
-  void ReadRanges(PinnedVersion& version, std::span<const ObjectRange> ranges);
+  // Reads `ranges` in order, with kBulkReadsInFlight at a time. Returns false, and stops, if
+  // `version` is a snapshot and a read fails.
+  bool ReadRanges(PinnedVersion& version, std::span<const ObjectRange> ranges);
 
  private:
   struct Read {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "reader/snapshot_saver.h"
+
 namespace tidepool::bench {
 
 StepLoop::StepLoop(const HostContext& host, uint64_t first_step)
@@ -16,6 +18,10 @@ StepLoop::StepLoop(const HostContext& host, uint64_t first_step)
   }
 }
 
+StepLoop::~StepLoop() {
+  for (Batch& batch : batches_) batch.group.WaitUntilAtMost(0);
+}
+
 void StepLoop::IssueFirstBatches() {
   const JobSpec& job = host_.job;
   while (batches_.size() < job.prefetch_steps && first_step_ + batches_.size() < job.step_count) {
@@ -25,7 +31,8 @@ void StepLoop::IssueFirstBatches() {
   }
 }
 
-void StepLoop::RunSteps() {
+void StepLoop::RunSteps(SnapshotClient* snapshots) {
+  snapshots_ = snapshots;
   // This thread only sleeps and takes timestamps. Real-time priority, if it is permitted, keeps the
   // other hosts of the machine from delaying it. The threads that it creates do not inherit it.
   const sched_param parameters{.sched_priority = 1};
@@ -35,7 +42,7 @@ void StepLoop::RunSteps() {
   for (uint64_t step = first_step_; step < host_.job.step_count; ++step) {
     start_time = RunStep(step, start_time);
   }
-  SaveCheckpointIfDue(host_.job.step_count);
+  if (saver_) saver_->SaveIfDue(host_.job.step_count);
   saver_.reset();
 }
 
@@ -44,7 +51,7 @@ Duration StepLoop::RunStep(uint64_t step, Duration start_time) {
     host_.recorder.RecordEvent("step_started", {{"step", step}});
     host_.recorder.PrintMeasurements();  // Faults are triggered by this event.
   }
-  SaveCheckpointIfDue(step);
+  if (saver_) saver_->SaveIfDue(step);
 
   IssueAndAnnounceBatches(step, start_time);
   batches_.front().group.WaitUntilAtMost(0);
@@ -52,7 +59,12 @@ Duration StepLoop::RunStep(uint64_t step, Duration start_time) {
   batches_.pop_front();
   if (step == first_step_) {
     host_.recorder.RecordEvent("loaded", {{"time_s", ToSeconds(ready_time)}});
-    if (host_.job.publish) saver_.emplace(host_, *host_.job.publish);
+    host_.RecordPhase("first_step", start_time);
+    if (const auto& spec = host_.job.publish; spec && snapshots_ != nullptr) {
+      saver_ = std::make_unique<SnapshotSaver>(host_, *spec, *snapshots_, step);
+    } else if (spec) {
+      saver_ = std::make_unique<CheckpointSaver>(host_, *spec);
+    }
   }
 
   const Duration release_time = host_.job.has_barrier
@@ -104,10 +116,6 @@ void StepLoop::AnnounceBatch(const Batch& batch, Duration delay) {
       versions_[read.stream_index]->AnnounceRead(read.range, delay);
     }
   });
-}
-
-void StepLoop::SaveCheckpointIfDue(uint64_t step) {
-  if (saver_ && step % host_.job.publish->every_steps == 0) saver_->SaveCheckpoint(step);
 }
 
 }  // namespace tidepool::bench

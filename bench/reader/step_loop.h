@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "reader/checkpoint_saver.h"
@@ -20,12 +19,16 @@ class StepLoop {
  public:
   // Pins the latest version of each stream until destruction.
   StepLoop(const HostContext& host, uint64_t first_step);
+  // Waits for the reads in flight.
+  ~StepLoop();
+
+  [[nodiscard]] uint64_t first_step() const { return first_step_; }
 
   // Issues the reads that `prefetch_steps` makes due before the first step.
   void IssueFirstBatches();
 
-  // Returns after the last step and the last checkpoint.
-  void RunSteps();
+  // Returns after the last step and the last checkpoint. `snapshots` may be null.
+  void RunSteps(SnapshotClient* snapshots);
 
  private:
   struct Batch {
@@ -40,7 +43,6 @@ class StepLoop {
   void IssueAndAnnounceBatches(uint64_t step, Duration start_time);
   void IssueBatch(Batch& batch, Duration scheduled_time);
   void AnnounceBatch(const Batch& batch, Duration delay);
-  void SaveCheckpointIfDue(uint64_t step);
 
   const HostContext& host_;
   const uint64_t first_step_;
@@ -48,8 +50,9 @@ class StepLoop {
   ReadSchedule schedule_;
   std::vector<std::unique_ptr<PinnedVersion>> versions_;  // By stream.
   std::deque<Batch> batches_;                             // From the current step on.
+  SnapshotClient* snapshots_ = nullptr;
   WorkerPool loader_{1};  // Calls the system, as a data loader does beside the computation.
-  std::optional<CheckpointSaver> saver_;  // From the first step on, if the job publishes.
+  std::unique_ptr<StateSaver> saver_;  // From the first step on, if the job publishes.
 };
 
 }  // namespace tidepool::bench

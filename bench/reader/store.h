@@ -37,6 +37,9 @@ class PinnedVersion {
     return object_generations_[object_index];
   }
 
+  // A failed read of a snapshot is no error, because the job then restores an older state.
+  [[nodiscard]] virtual bool IsSnapshot() const { return false; }
+
   // `buffer` has the length of `range`. It and this version stay valid until `on_complete` runs.
   virtual void StartRead(ObjectRange range, std::span<std::byte> buffer,
                          CompletionHandler on_complete) = 0;
@@ -68,6 +71,32 @@ class VersionWriter {
   virtual Status CommitVersion(const std::vector<uint64_t>& writer_ranks) = 0;
 };
 
+// Fills a buffer with a whole object.
+using ObjectGetter = std::function<std::span<const std::byte>(uint64_t object_index)>;
+
+// One host's access to the snapshots and versions of its job. Every host makes the same calls.
+class SnapshotClient {
+ public:
+  virtual ~SnapshotClient() = default;
+
+  // Returns the newest state that no host has rejected. Each byte has `reader_count` readers.
+  virtual Result<std::unique_ptr<PinnedVersion>> OpenOfferedState(uint64_t reader_count) = 0;
+  // Returns whether every host has loaded that state.
+  virtual Result<bool> Vote(bool is_loaded) = 0;
+
+  // A hint before the first save.
+  virtual void ReserveMemory(uint64_t size) = 0;
+  // Copies this host's objects, unless it skips the save. A durable save also becomes a version.
+  virtual Result<bool> SaveState(const VersionLabel& label, bool is_durable,
+                                 const std::vector<uint64_t>& object_indexes,
+                                 const ObjectGetter& get_object) = 0;
+  // Waits for the latest durable save. It may run beside SaveState().
+  virtual Status WaitForVersion() = 0;
+  // Waits until no save is pending as a snapshot, and returns the step of the newest one, or 0.
+  virtual Result<uint64_t> WaitForSnapshot(std::chrono::nanoseconds timeout) = 0;
+  virtual Status Close() = 0;
+};
+
 // Thread-safe. The store and the datasets must outlive the versions and writers.
 class Store {
  public:
@@ -85,6 +114,13 @@ class Store {
                                                               const std::string& attempt,
                                                               uint64_t rank) = 0;
   virtual Status DeleteOldVersions(const Dataset& dataset, uint64_t retain_count) = 0;
+
+  // Returns null if the system keeps no snapshots of `dataset`.
+  virtual Result<std::unique_ptr<SnapshotClient>> JoinSnapshotJob(const Dataset& /*dataset*/,
+                                                                  const JobSpec& /*job*/,
+                                                                  uint64_t /*rank*/) {
+    return nullptr;
+  }
 
   // Returns the totals "TIER_bytes" and "hedged_bytes", as far as they apply.
   [[nodiscard]] virtual Counters GetCounters() const = 0;

@@ -3,8 +3,8 @@
 #include <ranges>
 
 #include "base/result.h"
-#include "reader/store.h"
-#include "tidepool/client.h"
+#include "reader/tidepool_snapshots.h"
+#include "reader/tidepool_version.h"
 
 namespace tidepool::bench {
 namespace {
@@ -12,40 +12,6 @@ namespace {
 constexpr uint64_t kAppendSize = 1 << 20;
 
 std::string FormatWriterName(uint64_t rank) { return std::format("rank-{}", rank); }
-
-class TidepoolVersion final : public PinnedVersion {
- public:
-  TidepoolVersion(const Dataset& dataset, VersionLabel label, Version version)
-      : PinnedVersion(dataset, label), version_(std::move(version)) {}
-
-  void StartRead(ObjectRange range, std::span<std::byte> buffer,
-                 CompletionHandler on_complete) override {
-    auto callback = [range, on_complete = std::move(on_complete)](Result<size_t> result) mutable {
-      on_complete(result.and_then([&](size_t length) -> Status {
-        if (length == range.length) return {};
-        return MakeError(ErrorCode::kOutOfRange, "read returned {} bytes", length);
-      }));
-    };
-    version_
-        .ReadAsync(FormatObjectKey(range.object_index), range.offset, buffer, {},
-                   std::move(callback))
-        .Detach();
-  }
-
-  void AnnounceRead(ObjectRange range, Duration delay) override {
-    version_.Prefetch({{.key = FormatObjectKey(range.object_index),
-                        .offset = range.offset,
-                        .length = range.length,
-                        .needed_in = delay}});
-  }
-
-  void DeclareReaderGroup(const std::vector<std::string>& host_names) override {
-    std::ignore = version_.DeclareReaderGroup(host_names);  // The reads report a closed version.
-  }
-
- private:
-  Version version_;
-};
 
 class TidepoolWriter final : public VersionWriter {
  public:
@@ -80,7 +46,8 @@ class TidepoolWriter final : public VersionWriter {
 // A version's label is the name of the draft that published it.
 class TidepoolStore final : public Store {
  public:
-  explicit TidepoolStore(Client client) : client_(std::move(client)) {}
+  TidepoolStore(Client client, std::vector<std::string> snapshot_datasets)
+      : client_(std::move(client)), snapshot_datasets_(std::move(snapshot_datasets)) {}
 
   Result<VersionLabel> GetLatestLabel(const Dataset& dataset) override {
     const auto versions = client_.ListVersions(dataset.name);
@@ -123,6 +90,13 @@ class TidepoolStore final : public Store {
     return {};
   }
 
+  Result<std::unique_ptr<SnapshotClient>> JoinSnapshotJob(const Dataset& dataset,
+                                                          const JobSpec& job,
+                                                          uint64_t rank) override {
+    if (!std::ranges::contains(snapshot_datasets_, dataset.name)) return nullptr;
+    return JoinTidepoolSnapshotJob(client_, dataset, job, rank);
+  }
+
   [[nodiscard]] Counters GetCounters() const override {
     const ReadCounters counters = client_.GetReadCounters();
     return {{"memory_bytes", counters.memory_bytes}, {"flash_bytes", counters.flash_bytes},
@@ -132,13 +106,14 @@ class TidepoolStore final : public Store {
 
  private:
   Client client_;
+  std::vector<std::string> snapshot_datasets_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Store>> CreateTidepoolStore(const StoreSpec& spec) {
-  return Client::Connect({.config_path = spec.config_path}).transform([](Client client) {
-    return std::make_unique<TidepoolStore>(std::move(client));
+  return Client::Connect({.config_path = spec.config_path}).transform([&](Client client) {
+    return std::make_unique<TidepoolStore>(std::move(client), spec.snapshot_datasets);
   });
 }
 

@@ -74,7 +74,7 @@ def _list_uses(scenario: Scenario, dataset_name: str) -> list[tuple[Job, Stream]
 
 
 def choose_tuning(scenario: Scenario, dataset_name: str) -> Tuning:
-    """See journal/competing-systems.md for the measurements behind these rules."""
+    """See journal/design/competing-systems.md for the measurements behind these rules."""
     uses = _list_uses(scenario, dataset_name)
     if not uses:  # In a restore, a slow peer is a busy one, and a retry only adds load.
         return Tuning(_RESTORE_SLICE_KIB, _UNLIMITED_TIMEOUT_MS)

@@ -10,21 +10,24 @@ from typing import Any
 from bench.harness.errors import RunError, ScenarioError
 from bench.harness.etcd import build_etcd_command
 from bench.harness.layout import Endpoint, Port
-from bench.harness.scenario import MIB, Scenario
+from bench.harness.scenario import FLASH_MIB_S, MIB, Scenario, expand_host_ranges
 from bench.harness.settings import Settings, format_toml, select_section
 from bench.harness.testbed import Service, Testbed, send_http_request
 from bench.systems.system import System
 
-_FLASH_MIB_S = 500
 _MIN_MEMORY_MIB = 4
 # The share of a regional node's capacity that is memory, which its transfers need as buffers.
 _REGIONAL_MEMORY_FRACTION = 1 / 8
+# In units of the state's bytes per host. Each generation has two copies, and the parts are uneven.
+_MIN_SNAPSHOT_SHARE_COUNT = 4.5  # Two generations.
+_SNAPSHOT_SHARE_COUNT = 8  # Three: the newest, the next, and that of an upload.
+_MAX_SNAPSHOT_MEMORY_FRACTION = 13 / 16
 _MEMBER_COUNT_METRIC = "tidepool_node_members"
 _HEDGED_BYTES_METRIC = "tidepool_read_hedged_bytes_total"
 
 
 class TidepoolSystem(System):
-    setting_sections = ("read", "cache", "node", "regional", "client", "meta")
+    setting_sections = ("read", "cache", "node", "regional", "client", "meta", "security")
 
     def __init__(self, testbed: Testbed) -> None:
         super().__init__(testbed)
@@ -32,6 +35,7 @@ class TidepoolSystem(System):
         self._metadata = [endpoint.format_address(Port.METADATA) for endpoint in layout.metadata]
         self._sources = [endpoint.format_address(Port.SOURCE) for endpoint in layout.sources]
         self._saved_counters: Counter[str] = Counter()
+        self._snapshot_shares_mib = _compute_snapshot_shares(testbed.scenario)
 
     @classmethod
     def check_scenario(cls, scenario: Scenario) -> None:
@@ -48,9 +52,13 @@ class TidepoolSystem(System):
             config |= {"node_socket": self._get_socket_path(host), "node_name": host.name}
         if credentials := self.testbed.credentials:
             config |= credentials.get_settings("publisher")
-        config |= self._select_settings("client", shared_sections=("read.",))
+        config |= self._select_settings("client", shared_sections=("read.", "security."))
         path = self.testbed.write_config(f"{host.name}.client.toml", format_toml(config))
-        return {"kind": "tidepool", "config_path": str(path)}
+        return {
+            "kind": "tidepool",
+            "config_path": str(path),
+            "snapshot_datasets": list(self._snapshot_shares_mib),
+        }
 
     async def start_metadata(self) -> None:
         endpoints = self.testbed.select_local(self.testbed.layout.metadata)
@@ -78,6 +86,8 @@ class TidepoolSystem(System):
             "cache.flash_directory": self.testbed.get_flash_directory(endpoint),
             **self._get_capacities(endpoint),
         }
+        if endpoint.role == "host" and (rack_size := self.testbed.scenario.hosts_per_rack):
+            config["rack"] = f"rack-{endpoint.index // rack_size}"
         section, port = (
             ("node", Port.PEER) if endpoint.role == "host" else ("regional", Port.REGIONAL)
         )
@@ -114,12 +124,19 @@ class TidepoolSystem(System):
     def _get_capacities(self, endpoint: Endpoint) -> Settings:
         if endpoint.role == "host":
             group = self.host_groups[endpoint.index]
-            memory_mib, flash_mib, flash_mib_s = group.memory_mib, group.flash_mib, _FLASH_MIB_S
+            snapshot_mib = min(
+                _SNAPSHOT_SHARE_COUNT * sum(self._snapshot_shares_mib.values()),
+                _get_max_snapshot_mib(group.memory_mib),
+            )
+            memory_mib = group.memory_mib - snapshot_mib
+            flash_mib, flash_mib_s = group.flash_mib, FLASH_MIB_S
         else:
             capacity_mib = self.get_capacity_mib(endpoint)
             memory_mib = max(capacity_mib * _REGIONAL_MEMORY_FRACTION, _MIN_MEMORY_MIB)
             flash_mib, flash_mib_s = max(0, capacity_mib - memory_mib), 0
+            snapshot_mib = 0
         return {
+            "snapshot_memory": round(snapshot_mib * MIB),
             "cache.memory_size": round(memory_mib * MIB),
             "cache.flash_size": round(flash_mib * MIB),
             "cache.flash_bandwidth": flash_mib_s * MIB,
@@ -150,6 +167,40 @@ class TidepoolSystem(System):
         await testbed.add_tidepool_service(
             "meta", endpoint, Port.METADATA, "meta", config
         ).start_listening()
+
+
+def _get_max_snapshot_mib(memory_mib: float) -> float:
+    """Snapshots and the cache share a host's `memory_mib`."""
+    return max(0, min(_MAX_SNAPSHOT_MEMORY_FRACTION * memory_mib, memory_mib - _MIN_MEMORY_MIB))
+
+
+def _compute_snapshot_shares(scenario: Scenario) -> dict[str, float]:
+    """Returns the MiB per host of each dataset whose job takes snapshots.
+
+    A job takes none if another one publishes its dataset too, or if one of its hosts lacks the
+    memory to replace a snapshot.
+    """
+    groups = scenario.list_hosts()
+    published_names = [job.publish.dataset for job in scenario.jobs if job.publish]
+    shares_mib = {}
+    for job in scenario.jobs:
+        publish = job.publish
+        if not (publish and publish.snapshot_every_steps):
+            continue
+        host_lists = [expand_host_ranges(job.hosts)] + [
+            expand_host_ranges(fault.new_hosts)
+            for fault in scenario.faults
+            if fault.new_hosts and scenario.get_fault_job_name(fault) == job.name
+        ]
+        (dataset,) = (other for other in scenario.datasets if other.name == publish.dataset)
+        state_mib = sum(part.total_mib for part in dataset.parts)
+        # Each rank's part also has an index, and occupies whole pages.
+        share_mib = job.ranks_per_host + state_mib / min(map(len, host_lists))
+        memory_mib = min(groups[index].memory_mib for hosts in host_lists for index in hosts)
+        has_memory = _MIN_SNAPSHOT_SHARE_COUNT * share_mib <= _get_max_snapshot_mib(memory_mib)
+        if has_memory and published_names.count(dataset.name) == 1:
+            shares_mib[dataset.name] = share_mib
+    return shares_mib
 
 
 async def _read_etcd_status(testbed: Testbed, endpoint: Endpoint) -> dict[str, Any]:

@@ -21,7 +21,7 @@ from bench.systems.references import DirectSystem
 _SYSTEM_PYTHON = "/usr/bin/python3"
 
 # `--set libtorrent.KEY` replaces these, or any setting of libtorrent itself. See
-# journal/competing-systems.md for the measurements behind them.
+# journal/design/competing-systems.md for the measurements behind them.
 _TUNING = {"piece_kib": 256, "neighbor_count": 3, "is_sequential": False}
 
 

@@ -59,6 +59,19 @@ struct VersionHistory {
   Timestamp listed_at;          // On a metadata node's clock, like VersionInfo::published_at.
 };
 
+// The newest snapshot of a dataset's job. It is only in the memory of nodes, and is no version.
+struct SnapshotInfo {
+  std::string dataset;
+  std::string name;
+  uint32_t rank_count = 0;
+  uint64_t total_bytes = 0;
+  std::chrono::milliseconds age{};
+  uint32_t copy_count = 0;  // At its completion.
+  // The fewest copies of any of its bytes on running nodes, so 0 if it is lost. It is unknown for
+  // some seconds after a start or a pause of the metadata node.
+  std::optional<uint32_t> live_copy_count;
+};
+
 struct OpenDraftInfo {
   std::string handle;  // As from Draft::GetHandle.
   std::string name;

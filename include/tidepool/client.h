@@ -14,6 +14,7 @@
 #include "tidepool/dataset_path.h"
 #include "tidepool/draft.h"
 #include "tidepool/error.h"
+#include "tidepool/stalls.h"
 #include "tidepool/version.h"
 
 namespace tidepool {
@@ -99,10 +100,15 @@ class Client {
   [[nodiscard]] Result<Draft> JoinDraft(std::string_view handle, std::string_view writer) const;
   // Returns the drafts that are neither committed nor aborted, oldest first.
   [[nodiscard]] Result<std::vector<OpenDraftInfo>> ListDrafts(std::string_view dataset) const;
+  // Returns a number that identifies the dataset's current SnapshotJob attempt while no version
+  // shows that attempt, and otherwise 0. Another writer's checkpoint would end it.
+  [[nodiscard]] Result<uint64_t> FindUnpublishedAttempt(std::string_view dataset) const;
   // Like Draft::Abort. It does not join the draft, so it needs no space in the source.
   [[nodiscard]] Status AbortDraft(std::string_view handle) const;
 
   [[nodiscard]] Result<std::vector<DatasetInfo>> ListDatasets() const;
+  // Returns the newest snapshot of each readable dataset that has one.
+  [[nodiscard]] Result<std::vector<SnapshotInfo>> ListSnapshots() const;
   // Returns the visible versions, oldest first.
   [[nodiscard]] Result<std::vector<VersionInfo>> ListVersions(std::string_view dataset) const;
   // Like ListVersions, and also shows whether a newer version has been deleted.
@@ -160,10 +166,14 @@ class Client {
   // lack records, unless `accepts_loss`.
   [[nodiscard]] Result<RecoveryReport> Recover(bool accepts_loss = false) const;
   [[nodiscard]] Result<ClusterStatus> GetClusterStatus() const;
+  // Needs neither etcd nor the source.
+  [[nodiscard]] Result<StallReport> ListStalls(const StallQuery& query = {}) const;
 
   [[nodiscard]] ReadCounters GetReadCounters() const;
 
  private:
+  friend class SnapshotJob;
+
   std::shared_ptr<Impl> impl_;
 };
 

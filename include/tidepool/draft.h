@@ -37,22 +37,36 @@ struct PublishOptions {
 };
 
 struct ImportOptions {
-  // Originals are copied by default. This references all of them in place: overwriting or deleting
-  // one without a version id then makes its object unreadable.
-  bool allow_unversioned = false;
-  bool force_copy = false;  // Overrides `allow_unversioned` and `in_place`.
+  // References all originals in place, which saves the time and space of a copy. It is off because
+  // the loss of an original loses its object. Turn it on if they are protected like the source.
+  bool allow_unversioned = false;  // See journal/bugs/expired-original-loses-import.md.
+  bool force_copy = false;         // Overrides `allow_unversioned` and `in_place`.
   // This writer imports the keys that hash to `shard_index` of `shard_count`.
   uint32_t shard_index = 0;
   uint32_t shard_count = 1;
   // If set, finished objects are logged in this file and a later import does not read them again.
   std::filesystem::path resume_file;
-  // References the originals that have a version id. Deleting such a version loses its object.
+  // Like `allow_unversioned`, but only for originals with a version id, which outlast overwrites.
   bool in_place = false;
+  // Precedes each key, as in Draft::WriteDirectory.
+  std::string key_prefix;
+  // If it is not 0, each directory this many levels below the location belongs to one shard, and no
+  // other shard lists it. The shards are balanced only if there are many such directories.
+  uint32_t shard_depth = 0;
+  // Names without a slash, in ascending byte order, that cut the entries directly below a bucket's
+  // location into ranges. The shards take those in turn, and list only their own.
+  std::vector<std::string> shard_boundaries;
 };
 
 struct ObjectCopy {
   std::string source_key;
   std::string target_key;
+};
+
+// An object whose content is the concatenation of `parts`.
+struct ObjectParts {
+  std::string key;
+  std::vector<std::span<const std::byte>> parts;
 };
 
 // Streams one object of any size into a draft. Not thread-safe. An object whose writer is
@@ -64,6 +78,8 @@ class ObjectWriter {
 
   // `data` may be reused on return. Blocks while the upload buffers are full.
   [[nodiscard]] Status Append(std::span<const std::byte> data);
+  // Like Append for each of `parts`, but copies large ones on a worker thread.
+  [[nodiscard]] Status AppendParts(std::span<const std::span<const std::byte>> parts);
   [[nodiscard]] Status Close();
 
  private:
@@ -87,6 +103,9 @@ class Draft {
   // Replaces the base version's object, or this writer's earlier object, with the same key. Two
   // writers that use one key make the commit fail with kAlreadyExists.
   [[nodiscard]] Status Write(std::string_view key, std::span<const std::byte> data);
+  // Like Write for objects with distinct keys, which it uploads concurrently and as in
+  // ObjectWriter::AppendParts. After an error, any of them may have been written.
+  [[nodiscard]] Status WriteMany(std::span<const ObjectParts> objects);
   [[nodiscard]] Result<ObjectWriter> CreateObject(std::string_view key);
 
   // Fails with kConflict if the file changes while it is read.
@@ -106,7 +125,8 @@ class Draft {
                                        const ProgressCallback& on_progress = {});
 
   // Adds the objects below "s3://BUCKET/PREFIX" or a directory, reading each once for checksums.
-  // After an error the writer can no longer finish.
+  // Those that equal the base version's are not stored again. After an error the writer can no
+  // longer finish.
   [[nodiscard]] Status Import(std::string_view location, const ImportOptions& options = {},
                               const ProgressCallback& on_progress = {});
 

@@ -103,6 +103,12 @@ struct Progress {
 // Runs on the calling thread, several times a second and once at the end.
 using ProgressCallback = std::function<void(const Progress&)>;
 
+// One of `count` consecutive key ranges with similar byte counts.
+struct KeyShard {
+  uint32_t index = 0;
+  uint32_t count = 1;
+};
+
 struct DamageReport {
   static constexpr size_t kMaxErrorCount = 1000;
 
@@ -191,10 +197,12 @@ class Version {
                             KeyMatch match = KeyMatch::kPrefix) const;
 
   // Reads the objects that `key` selects, and reports those that cannot be read. It checks the
-  // source tier if the client has ClientOptions::bypasses_caches.
+  // source tier if the client has ClientOptions::bypasses_caches. Several shards may report a
+  // damaged manifest page.
   [[nodiscard]] Result<DamageReport> Verify(std::string_view key = {},
                                             const ProgressCallback& on_progress = {},
-                                            KeyMatch match = KeyMatch::kPrefix) const;
+                                            KeyMatch match = KeyMatch::kPrefix,
+                                            KeyShard shard = {}) const;
 
   // Asks the cache nodes how many bytes of the objects that `key` selects they retain now.
   [[nodiscard]] Result<uint64_t> CountCachedBytes(std::string_view key = {},
@@ -213,6 +221,7 @@ class Version {
   Status Close();
 
  private:
+  friend Result<struct OpenReader> GetOpenReader(const Version& version, ReadOptions& options);
   friend Status AddVersionUsage(class UsageCounter& counter, const Version& version);
 
   std::shared_ptr<Impl> impl_;

@@ -36,6 +36,9 @@ void BindCatalogMethods(nb::class_<Client>& binding) {
   binding.def("list_versions", [](const Client& client, std::string_view dataset) {
     return ConvertRecords(CallBlocking([&] { return client.ListVersions(dataset); }));
   });
+  binding.def("find_unpublished_attempt", [](const Client& client, std::string_view dataset) {
+    return CallBlocking([&] { return client.FindUnpublishedAttempt(dataset); });
+  });
   binding.def("list_drafts", [](const Client& client, std::string_view dataset) {
     return ConvertRecords(CallBlocking([&] { return client.ListDrafts(dataset); }));
   });

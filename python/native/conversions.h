@@ -8,12 +8,14 @@
 #include <nanobind/stl/unique_ptr.h>
 #include <nanobind/stl/vector.h>
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 #include <string>
 
 #include "bindings.h"
+#include "tidepool/version.h"
 
 namespace tidepool {
 
@@ -22,6 +24,10 @@ namespace tidepool {
 struct ByteString {
   std::string bytes;
 };
+
+// Both raise InvalidArgumentError for a negative value. `name` is that of the parameter.
+std::chrono::nanoseconds ConvertSeconds(double seconds, std::string_view name);
+ReadOptions MakeReadOptions(std::optional<double> timeout);
 
 // Keeps a C-contiguous Python buffer alive and unresized. Created and destroyed with the GIL.
 class BufferView {

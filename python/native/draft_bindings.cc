@@ -1,3 +1,6 @@
+#include <isa-l/crc.h>
+
+#include <deque>
 #include <ranges>
 
 #include "bindings.h"
@@ -11,6 +14,7 @@ namespace {
 
 // Longer than a failover between metadata nodes. A source outage delays an exception by this long.
 constexpr std::chrono::seconds kCleanupTimeout{5};
+constexpr size_t kMinGilReleaseSize = size_t{4} << 20;
 
 void AppendData(ObjectWriter& writer, nb::handle data) {
   const BufferView view(data, PyBUF_SIMPLE);
@@ -20,6 +24,30 @@ void AppendData(ObjectWriter& writer, nb::handle data) {
 void WriteObject(Draft& draft, const ByteString& key, nb::handle data) {
   const BufferView view(data, PyBUF_SIMPLE);
   CallBlocking([&] { return draft.Write(key.bytes, view.GetBytes()); });
+}
+
+// Returns the bytes of `buffers`, which stay valid as long as `views`.
+std::vector<std::span<const std::byte>> ViewBuffers(const nb::list& buffers,
+                                                    std::deque<BufferView>& views) {
+  std::vector<std::span<const std::byte>> parts;
+  for (const nb::handle buffer : buffers)
+    parts.emplace_back(views.emplace_back(buffer, PyBUF_SIMPLE).GetBytes());
+  return parts;
+}
+
+void AppendParts(ObjectWriter& writer, const nb::list& buffers) {
+  std::deque<BufferView> views;
+  const auto parts = ViewBuffers(buffers, views);
+  CallBlocking([&] { return writer.AppendParts(parts); });
+}
+
+void WriteManyObjects(Draft& draft, const std::vector<std::tuple<ByteString, nb::list>>& contents) {
+  std::deque<BufferView> views;
+  std::vector<ObjectParts> objects;
+  objects.reserve(contents.size());
+  for (const auto& [key, buffers] : contents)
+    objects.push_back({key.bytes, ViewBuffers(buffers, views)});
+  CallBlocking([&] { return draft.WriteMany(objects); });
 }
 
 ObjectWriter CreateObject(Draft& draft, const ByteString& key) {
@@ -70,17 +98,31 @@ nb::object CommitDraft(Draft& draft, const std::vector<std::string>& writers, bo
   return ConvertRecord(CallBlocking([&] { return draft.Commit(writers, options); }));
 }
 
+// As zlib.crc32, at the rate of memory.
+uint32_t ComputeCrc32(nb::handle data) {
+  const BufferView view(data, PyBUF_SIMPLE);
+  const std::span<const std::byte> bytes = view.GetBytes();
+  // Another thread can keep the GIL for 5 ms, which is longer than a small buffer takes.
+  std::optional<ScopedGilRelease> release;
+  if (bytes.size() >= kMinGilReleaseSize) release.emplace();
+  return crc32_gzip_refl(0, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+}
+
 }  // namespace
 
 void BindDraft(nb::module_& module) {
+  module.def("compute_crc32", ComputeCrc32);
+
   nb::class_<ObjectWriter>(module, "ObjectWriter")
       .def("append", AppendData)
+      .def("append_parts", AppendParts)
       .def("close", [](ObjectWriter& writer) { CallBlocking([&] { return writer.Close(); }); });
 
   nb::class_<Draft>(module, "Draft")
       .def("get_name", &Draft::GetName)
       .def("get_handle", &Draft::GetHandle)
       .def("write", WriteObject)
+      .def("write_many", WriteManyObjects)
       .def("create_object", CreateObject)
       .def("write_file", WriteFile)
       .def("write_directory", WriteDirectory)

@@ -33,21 +33,6 @@ uint64_t ConvertLength(std::optional<int64_t> length) {
   return length ? ConvertToUnsigned(*length, "length") : kToEnd;
 }
 
-std::chrono::nanoseconds ConvertSeconds(double seconds, std::string_view name) {
-  constexpr double kMaxSeconds = 1e9;  // Deadlines in 64-bit nanoseconds do not overflow.
-  if (!(seconds >= 0)) {
-    RaiseError({.code = ErrorCode::kInvalidArgument,
-                .message = std::format("{} must be at least 0 seconds, got {}", name, seconds)});
-  }
-  return std::chrono::duration_cast<std::chrono::nanoseconds>(
-      std::chrono::duration<double>(std::min(seconds, kMaxSeconds)));
-}
-
-ReadOptions MakeReadOptions(std::optional<double> timeout) {
-  if (!timeout) return {};
-  return {.timeout = ConvertSeconds(*timeout, "timeout")};
-}
-
 void SubtractElapsedTime(ReadOptions& options, std::chrono::steady_clock::time_point start) {
   if (options.timeout) *options.timeout -= std::chrono::steady_clock::now() - start;
 }

@@ -2,6 +2,7 @@
 
 from tidepool._native import PendingRead
 from tidepool.client import Client, ConfigPath, connect
+from tidepool.directories import open_directory, publish_directory
 from tidepool.draft import Draft
 from tidepool.errors import (
     AlreadyExistsError,
@@ -53,7 +54,9 @@ __all__ = [
     "VersionInfo",
     "connect",
     "open",
+    "open_directory",
     "publish",
+    "publish_directory",
 ]
 
 

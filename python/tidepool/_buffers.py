@@ -28,7 +28,9 @@ def require_elements(tensor: "torch.Tensor") -> None:
     """Raise unless the storage of the strided `tensor` contains all of its elements."""
     if tensor.numel() == 0:
         return
-    span = math.sumprod([size - 1 for size in tensor.shape], tensor.stride()) + 1
+    span = tensor.numel()
+    if not tensor.is_contiguous():
+        span = int(math.sumprod([size - 1 for size in tensor.shape], tensor.stride())) + 1
     required_bytes = (tensor.storage_offset() + span) * tensor.itemsize
     if not has_memory(tensor) or tensor.untyped_storage().nbytes() < required_bytes:
         raise InvalidArgumentError(

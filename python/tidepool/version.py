@@ -167,9 +167,11 @@ class Version:
         `to_this_host=False` loads them only into the cluster's caches, for a job whose hosts each
         read a part of every range.
         """
-        self._native.prefetch(
-            [(*item, needed_in) for item in _convert_ranges(ranges)], to_this_host
-        )
+        if isinstance(ranges, _native.RangeList):
+            ranges.prefetch(self._native, needed_in, to_this_host)
+        else:
+            items = [(*item, needed_in) for item in _convert_ranges(ranges)]
+            self._native.prefetch(items, to_this_host)
 
     def get_node_name(self) -> str | None:
         """Return the name of this host's cache node, or `None` if no node served the open."""

@@ -16,10 +16,12 @@ TEST(StreamingCopyTest, WritesExactlyTheSourceAtEveryAlignment) {
       std::string destination(400, 'x');
       std::string expected = destination;
       expected.replace(offset, size, source, 0, size);
-      CopyStreaming(AsBytes(source).first(size),
-                    reinterpret_cast<std::byte*>(&destination[offset]));
+      std::string snapshot(size, 'x');
+      CopyStreaming(AsBytes(source).first(size), reinterpret_cast<std::byte*>(&destination[offset]),
+                    reinterpret_cast<std::byte*>(snapshot.data()), AsBytes(source).data());
       FinishStreamingCopies();
       ASSERT_EQ(destination, expected);
+      ASSERT_EQ(snapshot, source.substr(0, size));
     }
   }
 }

@@ -12,6 +12,7 @@
 #include <new>
 #include <utility>
 
+#include "base/huge_pages.h"
 #include "base/resource_limits.h"
 #include "base/units.h"
 
@@ -19,29 +20,10 @@ namespace tidepool {
 namespace {
 
 constexpr uint64_t kFormatVersion = 2;
-constexpr size_t kSystemPageSize = 4096;
-constexpr size_t kHugePageSize = size_t{2} << 20;
 // The index and the per-chunk bookkeeping take at most this fraction of a cache of whole chunks.
 constexpr uint64_t kOverheadDivisor = 256;
-// F_SEAL_FUTURE_WRITE of Linux 5.1, MADV_POPULATE_WRITE of 5.14 and MADV_COLLAPSE of 6.1, which the
-// build's C library predates.
+// F_SEAL_FUTURE_WRITE of Linux 5.1, which the build's C library predates.
 constexpr int kSealFutureWrite = 0x10;
-constexpr int kAdvicePopulateWrite = 23;
-constexpr int kAdviceCollapse = 25;
-
-// Like mmap, at an address that is a multiple of kHugePageSize.
-void* MapAligned(size_t size, int protection, int flags, int descriptor) {
-  void* reserved =
-      mmap(nullptr, size + kHugePageSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (reserved == MAP_FAILED) return reserved;
-  auto* base = static_cast<std::byte*>(boost::alignment::align_up(reserved, kHugePageSize));
-  const size_t head_size = base - static_cast<std::byte*>(reserved);
-  if (head_size > 0) munmap(reserved, head_size);
-  munmap(base + size, kHugePageSize - head_size);
-  void* mapping = mmap(base, size, protection, flags | MAP_FIXED, descriptor, 0);
-  if (mapping == MAP_FAILED) munmap(base, size);
-  return mapping;
-}
 
 }  // namespace
 
@@ -65,8 +47,6 @@ Result<std::shared_ptr<Arena>> Arena::MapMemory(Layout layout, int protection, i
                                                 int descriptor) {
   void* base = MapAligned(layout.GetSize(), protection, flags, descriptor);
   if (base == MAP_FAILED) return MakeSystemError(errno, "cannot map the cache memory");
-  madvise(base, layout.GetSize(), MADV_HUGEPAGE);
-  madvise(base, layout.GetSize(), MADV_DONTDUMP);
   // A child never unmaps its parent's objects, so it would keep this memory after a node's restart.
   if (descriptor >= 0) madvise(base, layout.GetSize(), MADV_DONTFORK);
   return std::shared_ptr<Arena>(new Arena(layout, static_cast<std::byte*>(base)));
@@ -127,19 +107,8 @@ Result<std::shared_ptr<const Arena>> Arena::MapReadOnly(int descriptor) {
 }
 
 void Arena::PopulateShard(size_t shard_index, const std::stop_token& stop) const {
-  const size_t end = layout_.GetPagesOffset(shard_index + 1);
-  bool has_huge_pages = true;
-  for (size_t offset = layout_.GetPagesOffset(shard_index), size = 0;
-       offset < end && !stop.stop_requested(); offset += size) {
-    size = std::min(end - offset, kHugePageSize - (offset % kHugePageSize));
-    // Under default system settings, shared memory gets huge pages only on request. EINVAL means
-    // that the kernel has none to give. After other errors, compaction can still find the next one.
-    if (has_huge_pages && size == kHugePageSize) {
-      madvise(base_ + offset, kSystemPageSize, kAdvicePopulateWrite);  // It must not be empty.
-      has_huge_pages = madvise(base_ + offset, size, kAdviceCollapse) == 0 || errno != EINVAL;
-    }
-    madvise(base_ + offset, size, kAdvicePopulateWrite);
-  }
+  const ArenaShard shard = GetShard(shard_index);
+  PopulatePages({shard.pages, size_t{shard.page_count} * kBlockSize}, stop);
 }
 
 Arena::~Arena() { munmap(base_, layout_.GetSize()); }

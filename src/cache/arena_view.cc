@@ -29,7 +29,53 @@ bool CopyVerifiedBlock(const std::byte* page, const std::byte* next_page, uint64
   return false;
 }
 
+// Like CopyVerifiedBlock(), past the CPU's caches. `snapshot` is overwritten.
+bool StreamVerifiedBlock(const std::byte* page, const std::byte* next_page, uint64_t checksum,
+                         MutableByteView output, std::byte* snapshot) {
+  CopyStreaming({page, output.size()}, output.data(), snapshot,
+                next_page != nullptr ? next_page : page);
+  if (ComputeChecksum({snapshot, output.size()}) == checksum) return true;
+  FinishStreamingCopies();
+  std::ranges::fill(output, std::byte{0});
+  return false;
+}
+
+// `find_page(block)` returns the bytes of a block, or null.
+size_t CopyVerifiedBlocks(const Chunk& chunk, uint32_t offset, MutableByteView output,
+                          CopyMode mode, const auto& find_page) {
+  size_t copied_size = 0;
+  size_t skipped_size = offset % kBlockSize;
+  alignas(64) std::array<std::byte, kBlockSize> staging;  // For partial and streamed blocks.
+  const std::byte* page = output.empty() ? nullptr : find_page(offset / kBlockSize);
+  for (uint32_t block = offset / kBlockSize; page != nullptr; ++block) {
+    const size_t block_size = chunk.GetByteCount({block, block + 1});
+    const MutableByteView rest = output.subspan(copied_size);
+    const size_t part_size = std::min(block_size - skipped_size, rest.size());
+    const std::byte* next_page = part_size < rest.size() ? find_page(block + 1) : nullptr;
+    const uint64_t checksum = chunk.checksums[block];
+    const bool is_partial = part_size < block_size;
+    const MutableByteView copy(is_partial ? staging.data() : rest.data(), block_size);
+    const bool is_verified =
+        mode == CopyMode::kStreaming && !is_partial
+            ? StreamVerifiedBlock(page, next_page, checksum, copy, staging.data())
+            : CopyVerifiedBlock(page, next_page, checksum, copy);
+    if (!is_verified) break;
+    if (is_partial) std::memcpy(rest.data(), &staging[skipped_size], part_size);
+    copied_size += part_size;
+    skipped_size = 0;
+    page = next_page;
+  }
+  if (mode == CopyMode::kStreaming) FinishStreamingCopies();
+  return copied_size;
+}
+
 }  // namespace
+
+size_t CopyVerifiedChunk(const Chunk& chunk, const std::byte* bytes, uint32_t offset,
+                         MutableByteView output, CopyMode mode) {
+  return CopyVerifiedBlocks(chunk, offset, output, mode,
+                            [&](uint32_t block) { return bytes + (size_t{block} * kBlockSize); });
+}
 
 Result<ArenaView> ArenaView::Map(int descriptor) {
   return Arena::MapReadOnly(descriptor).transform([](std::shared_ptr<const Arena> arena) {
@@ -40,31 +86,8 @@ Result<ArenaView> ArenaView::Map(int descriptor) {
 size_t ArenaView::Read(const Chunk& chunk, uint32_t offset, MutableByteView output,
                        CopyMode mode) const {
   const ArenaShard shard = arena_->GetShard(arena_->FindShardIndex(chunk));
-  size_t copied_size = 0;
-  size_t skipped_size = offset % kBlockSize;
-  alignas(64) std::array<std::byte, kBlockSize> staging;  // For partial and streamed blocks.
-  const std::byte* page =
-      output.empty() ? nullptr : FindPage(shard, chunk.key, offset / kBlockSize);
-  for (uint32_t block = offset / kBlockSize; page != nullptr; ++block) {
-    const size_t block_size = chunk.GetByteCount({block, block + 1});
-    const MutableByteView rest = output.subspan(copied_size);
-    const size_t part_size = std::min(block_size - skipped_size, rest.size());
-    const std::byte* next_page =
-        part_size < rest.size() ? FindPage(shard, chunk.key, block + 1) : nullptr;
-    const bool is_staged = part_size < block_size || mode == CopyMode::kStreaming;
-    const MutableByteView copy(is_staged ? staging.data() : rest.data(), block_size);
-    if (!CopyVerifiedBlock(page, next_page, chunk.checksums[block], copy)) break;
-    if (mode == CopyMode::kStreaming) {
-      CopyStreaming(copy.subspan(skipped_size, part_size), rest.data());
-    } else if (is_staged) {
-      std::memcpy(rest.data(), &staging[skipped_size], part_size);
-    }
-    copied_size += part_size;
-    skipped_size = 0;
-    page = next_page;
-  }
-  if (mode == CopyMode::kStreaming) FinishStreamingCopies();
-  return copied_size;
+  return CopyVerifiedBlocks(chunk, offset, output, mode,
+                            [&](uint32_t block) { return FindPage(shard, chunk.key, block); });
 }
 
 bool ArenaView::Contains(const Chunk& chunk, BlockRange blocks) const {

@@ -12,6 +12,10 @@ enum class CopyMode : uint8_t {
   kStreaming,  // For a destination that this core does not read soon. See CopyStreaming.
 };
 
+// Like ArenaView::Read, from the contiguous `bytes` of the whole chunk.
+size_t CopyVerifiedChunk(const Chunk& chunk, const std::byte* bytes, uint32_t offset,
+                         MutableByteView output, CopyMode mode);
+
 // A client's read-only view of its node's memory cache. A read takes no lock, makes no system call
 // and needs no running node. Thread-safe; copies share the mapping, which a forked child lacks.
 class ArenaView {

@@ -28,9 +28,9 @@ struct CacheConfig {
   double flash_bandwidth = 0;
   Duration flash_latency{};
 
-  // LRU and S3-FIFO exist for comparison. They are off because they lose most hits of a scan that
-  // exceeds the cache; LRU helps only if data is reread soon after its first read and then never
-  // again. See journal/eviction.md.
+  // LRU gains hits if data is reread only soon after its first read, and S3-FIFO about one point if
+  // popularity changes. They are off because they lose most hits of a scan that exceeds the cache.
+  // Turn one on only without such scans, or for comparison. See journal/design/eviction.md.
   EvictionPolicyKind eviction_policy = EvictionPolicyKind::kRateRanked;
 
   // The fraction of a full cache that newly published data may take from data that was read twice.

@@ -10,8 +10,6 @@
 namespace tidepool {
 namespace {
 
-// Memory that buffers have used is withheld from retention for one to two of these windows.
-constexpr Duration kBufferWindow = 2s;
 // Buffers of this fraction of the capacity cost as large a fraction of the hits, which is accepted.
 constexpr uint64_t kAllowanceDivisor = 64;
 // That much is always withheld, for idle blocks and pending flash writes, up to this fraction of
@@ -34,10 +32,7 @@ Buffer GatherPages(const MemoryStore& memory, const EntryPin& entry, BlockRange 
 }  // namespace
 
 ChunkCache::ChunkCache(Runtime& runtime, const CacheConfig& config, CacheShard shard)
-    : runtime_(runtime),
-      config_(config),
-      shard_(std::move(shard)),
-      window_start_(runtime.clock().Now()) {
+    : runtime_(runtime), config_(config), shard_(std::move(shard)) {
   if (!shard_.arena) shard_.arena = Arena::CreatePrivate(config.memory_size);
   memory_ =
       std::make_shared<MemoryStore>(shard_.arena, shard_.index, stats_,
@@ -111,6 +106,17 @@ uint64_t ChunkCache::GetBufferAllowance(const Chunk& chunk) const {
                   GetBufferLimit());
 }
 
+uint64_t ChunkCache::GetPrefetchAllowance(const Chunk& chunk) const {
+  if (!retained_->IsNearlyFull()) return GetBufferAllowance(chunk);
+  return std::min(GetTotalCapacity() / kAllowanceDivisor, GetBufferLimit());
+}
+
+bool ChunkCache::IsFlashBacklogged() const {
+  return flash_ && flash_->IsWritable() && flash_->index().HasSpace(kBlocksPerChunk) &&
+         std::cmp_greater(stats_.retained_bytes.value() - stats_.flash_bytes.value(),
+                          GetBufferLimit());
+}
+
 uint64_t ChunkCache::GetTotalCapacity() const {
   return (uint64_t{memory_->page_count()} * kBlockSize) + (flash_ ? flash_->index().capacity() : 0);
 }
@@ -126,16 +132,12 @@ void ChunkCache::CreateRetainedSet() {
 // Retaining data in memory that the next burst of buffers takes back would only replace extents
 // that are about to be read by ones that have just been read.
 void ChunkCache::UpdateRetainedCapacity() {
-  auto& [current_peak, previous_peak] = peak_buffer_page_counts_;
-  current_peak = std::max(current_peak, memory_->TakePeakBufferPageCount());
-  if (const TimePoint now = runtime_.clock().Now(); now - window_start_ >= kBufferWindow) {
-    previous_peak = std::exchange(current_peak, 0);
-    window_start_ = now;
-  }
+  const uint64_t buffer_count =
+      peak_buffer_page_count_.Update(memory_->TakePeakBufferPageCount(), runtime_.clock().Now());
   const uint64_t idle_count =
       std::min<uint64_t>(memory_->page_count() / kIdleMemoryDivisor,
                          GetTotalCapacity() / kBlockSize / kAllowanceDivisor);
-  const auto withheld_count = std::max<uint64_t>({current_peak, previous_peak, idle_count});
+  const uint64_t withheld_count = std::max(buffer_count, idle_count);
   retained_->SetCapacity(GetTotalCapacity() - (withheld_count * kBlockSize));
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <memory>
 #include <set>
 
+#include "base/recent_peak.h"
 #include "base/task_group.h"
 #include "cache/arena.h"
 #include "cache/block_mask.h"
@@ -21,6 +21,9 @@ namespace tidepool {
 class FlashStore;
 class MemoryStore;
 class RetainedSet;
+
+// Memory that buffers have used is withheld from retention for one to two of these windows.
+inline constexpr Duration kBufferWindow = 2s;
 
 // The part of a node's cache that one ChunkCache manages.
 struct CacheShard {
@@ -64,6 +67,10 @@ class ChunkCache {
   // Returns how many bytes of buffers cost few hits, given that the dataset of `chunk` is being
   // read: a small part of the capacity, or more if the data fits.
   [[nodiscard]] uint64_t GetBufferAllowance(const Chunk& chunk) const;
+  // Like GetBufferAllowance, but in a full cache the space withheld for buffers is not free.
+  [[nodiscard]] uint64_t GetPrefetchAllowance(const Chunk& chunk) const;
+  // Returns whether so many retained blocks wait for flash that buffers may soon displace them.
+  [[nodiscard]] bool IsFlashBacklogged() const;
   [[nodiscard]] const CacheStats& stats() const { return stats_; }
 
  private:
@@ -88,9 +95,7 @@ class ChunkCache {
   std::shared_ptr<MemoryStore> memory_;
   std::unique_ptr<FlashStore> flash_;
   std::unique_ptr<RetainedSet> retained_;
-  // The peak buffer use in the window that started at `window_start_`, and in the one before it.
-  std::array<uint32_t, 2> peak_buffer_page_counts_ = {};
-  TimePoint window_start_;
+  RecentPeak peak_buffer_page_count_{kBufferWindow};
   // Chunks with unwritten blocks whose extent already has pages on flash, even if flash is full.
   std::set<ChunkKey> reserved_writes_;
   TaskGroup flash_writers_;

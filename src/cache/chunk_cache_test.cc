@@ -45,6 +45,23 @@ TEST_F(ChunkCacheTest, FreesThePagesOfALosingHedge) {
   ExpectPresentBytes(handle, data);
 }
 
+TEST_F(ChunkCacheTest, PinnedBlocksOutlastTheRestOfTheirChunk) {
+  StartCache();
+  const TestChunk data = MakeTestChunk(1000);
+  cache_->Open(data.chunk).Commit(kAllBlocks, data.bytes);
+  auto first_pin = cache_->Open(data.chunk).PinBlocks(ToBlockMask({2, 4}));
+  auto second_pin = cache_->Open(data.chunk).PinBlocks(ToBlockMask({3, 5}));
+  EXPECT_EQ(stats().buffer_bytes.value(), 3 * kBlockSize);
+  ScanChunks(1, 8);
+  EXPECT_EQ(cache_->Open(data.chunk).GetPresentBlocks(), ToBlockMask({2, 5}));
+  first_pin.reset();
+  ScanChunks(11, 8);
+  EXPECT_EQ(cache_->Open(data.chunk).GetPresentBlocks(), ToBlockMask({3, 5}));
+  ExpectPresentBytes(cache_->Open(data.chunk), data);
+  cache_.reset();
+  second_pin.reset();
+}
+
 TEST_F(ChunkCacheTest, RefusesAllocationWhileAllPagesArePinned) {
   StartCache();
   std::vector<Buffer> sends;
@@ -166,6 +183,23 @@ TEST_F(ChunkCacheTest, SpaceOfACheckpointDoesNotCountAsFreeForBuffers) {
     ASSERT_TRUE(checkpoint.back().RetainPublished());
   }
   EXPECT_EQ(cache_->GetBufferAllowance(*data.chunk), 12 * kMiB);
+}
+
+TEST_F(ChunkCacheTest, SpaceThatAFullCacheWithholdsDoesNotCountAsFreeForPrefetches) {
+  config_.memory_size = 64 * kMiB;
+  StartCache();
+  const TestChunk small = MakeTestChunk(1000, {.dataset_id = 1, .dataset_size = kMiB});
+  EXPECT_GT(cache_->GetPrefetchAllowance(*small.chunk), 16 * kMiB);
+  ScanChunks(0, 100);
+  std::vector<ChunkHandle> buffers;
+  for (uint64_t seed = 100; seed < 116; ++seed) {
+    const TestChunk data = MakeTestChunk(seed);
+    buffers.push_back(cache_->Open(data.chunk));
+    buffers.back().Commit(data.chunk->all_blocks(), data.bytes);
+  }
+  EXPECT_FALSE(ReadBlocks(small, small.chunk->all_blocks()));
+  EXPECT_GE(cache_->GetBufferAllowance(*small.chunk), 8 * kMiB);
+  EXPECT_EQ(cache_->GetPrefetchAllowance(*small.chunk), kMiB);
 }
 
 TEST_F(ChunkCacheTest, MemoryAndFlashCapacitiesAdd) {

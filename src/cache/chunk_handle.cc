@@ -33,6 +33,10 @@ Buffer ChunkHandle::GetBytes(BlockRange blocks) const {
   return TruncateBuffer(cache_->memory_->GetPages(entry_, blocks), chunk_->GetByteCount(blocks));
 }
 
+std::shared_ptr<const void> ChunkHandle::PinBlocks(BlockMask blocks) const {
+  return cache_->memory_->PinBlocks(entry_, blocks);
+}
+
 Task<Result<Buffer>> ChunkHandle::LoadFromFlash(BlockRange blocks) const {
   if ((ToBlockMask(blocks) & ~GetFlashBlocks()) != 0) {
     co_return MakeError(ErrorCode::kNotFound, "blocks [{}, {}) are not on flash", blocks.begin,

@@ -31,6 +31,10 @@ class ChunkHandle {
   // the first block is absent.
   [[nodiscard]] Buffer GetBytes(BlockRange blocks) const;
 
+  // Keeps the present ones of `blocks` while the result exists. Unlike a handle, it leaves the
+  // chunk's other blocks evictable, so it suits a small buffer that is held for long.
+  [[nodiscard]] std::shared_ptr<const void> PinBlocks(BlockMask blocks) const;
+
   // Reads `blocks` from flash, verifies and commits them, and returns their bytes. Fails if flash
   // lacks one, is corrupt or has stalled; GetFlashBlocks() then no longer
   // covers `blocks`. The handle must outlive the task.

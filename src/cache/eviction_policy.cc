@@ -12,7 +12,7 @@ std::unique_ptr<EvictionPolicy> CreateEvictionPolicy(EvictionPolicyKind kind,
                                                      PolicyOptions options) {
   switch (kind) {
     case EvictionPolicyKind::kRateRanked:
-      return std::make_unique<RateRankedPolicy>(options);
+      return std::make_unique<RateRankedPolicy>(std::move(options));
     case EvictionPolicyKind::kLru:
       return std::make_unique<LruPolicy>();
     case EvictionPolicyKind::kS3Fifo:

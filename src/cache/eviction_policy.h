@@ -10,11 +10,15 @@
 
 namespace tidepool {
 
+using ExtentPredicate = std::function<bool(const CacheExtent&)>;
+
 struct PolicyOptions {
   uint64_t capacity = 0;  // In bytes. It scales histories and queues; the caller enforces it.
   uint64_t seed = 0;
   // Reverses GetStableRank, so that two tiers retain opposite ends of a scanned dataset.
   bool reverse_rank = false;
+  // Returns whether a job has announced a future read of a resident. Optional.
+  ExtentPredicate has_announced_read;
 };
 
 // What the member list says about the reads that reach one cache.
@@ -30,8 +34,6 @@ struct TierShare {
 constexpr uint64_t GetStableRank(uint64_t stripe_hash, bool reverse_rank) {
   return reverse_rank && stripe_hash != 0 ? ~stripe_hash : stripe_hash;
 }
-
-using ExtentPredicate = std::function<bool(const CacheExtent&)>;
 
 // Decides which extents a cache admits and evicts. It does no I/O and is not thread-safe. On a miss
 // the caller calls RecordMiss, then Evict with the extent until it fits, then Insert if it does.
@@ -51,6 +53,11 @@ class EvictionPolicy {
   virtual std::optional<CacheExtent> EvictIf(const ExtentPredicate& /*predicate*/) {
     return std::nullopt;
   }
+  // Returns how many bytes of a dataset in its first pass can be evicted without costing a hit,
+  // because the rest of that pass would take their space.
+  [[nodiscard]] virtual uint64_t GetReplaceableSize(uint64_t /*dataset_tag*/) const { return 0; }
+  // Returns whether this cache has counted a read of the resident `extent`.
+  [[nodiscard]] virtual bool WasRead(const CacheExtent& /*extent*/) const { return true; }
   // Returns whether the missed `extent` should take free space in a nearly full cache.
   virtual bool IsLikelyToStay(const CacheExtent& /*extent*/) { return true; }
   virtual void Insert(const CacheExtent& extent) = 0;

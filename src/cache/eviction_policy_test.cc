@@ -60,6 +60,19 @@ TEST_F(EvictionPolicyTest, InterruptedEpochsDoNotLookLikePopularity) {
   EXPECT_GT(Replay(ConcatenateTraces(trace, MakeScan(0, 3)), kRateRanked, 2).hit_ratio, 0.29);
 }
 
+TEST_F(EvictionPolicyTest, SamplingNoiseInASmallCacheDoesNotLookLikePopularity) {
+  constexpr uint32_t kSmallChunkCount = 200;
+  constexpr int kRunCount = 20;
+  double hit_ratio_sum = 0;
+  for (int run = 0; run < kRunCount; ++run) {
+    const Trace scan = MakeScanTrace(0, kSmallChunkCount, 5, ScanOrder::kReshuffled, random_);
+    hit_ratio_sum += ReplayTrace(StaggerTrace(scan, 3, kSmallChunkCount / 4), kRateRanked,
+                                 {kSmallChunkCount, kSmallChunkCount * 3 / 10, kSmallChunkCount})
+                         .hit_ratio;
+  }
+  EXPECT_GT(hit_ratio_sum / kRunCount, 0.28);
+}
+
 TEST_F(EvictionPolicyTest, HotChunksDoNotDisturbAScanOfTheirDataset) {
   const Trace scan = MakeScan(0, 4);
   const Trace trace = InterleaveTraces(scan, MakeZipfTrace(0, 40, scan.size(), 0.9, random_), 1);

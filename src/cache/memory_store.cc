@@ -39,6 +39,33 @@ EntryPin MemoryStore::PinEntry(const ChunkKey& key) {
   return pin;
 }
 
+std::shared_ptr<const void> MemoryStore::PinBlocks(const EntryPin& entry, BlockMask blocks) {
+  blocks &= entry->present;
+  if (blocks == 0) return nullptr;
+  ChangePinCounts(*entry, blocks, 1);
+  return std::shared_ptr<MemoryEntry>(entry.get(),
+                                      [store = shared_from_this(), blocks](MemoryEntry* pinned) {
+                                        if (!store->on_release_) return;
+                                        store->ChangePinCounts(*pinned, blocks, -1);
+                                        if (!pinned->is_pinned && pinned->retained != 0)
+                                          store->on_release_(ChunkKey(pinned->key));
+                                      });
+}
+
+void MemoryStore::ChangePinCounts(MemoryEntry& entry, BlockMask blocks, int change) {
+  UnlinkEntry(entry);
+  entry.pinned_blocks |= blocks;
+  for (; blocks != 0; blocks &= blocks - 1) {
+    const auto block = static_cast<uint32_t>(std::countr_zero(blocks));
+    const auto count = pin_counts_.try_emplace(entry.pages[GetPagePosition(entry, block)]).first;
+    count->second += change;
+    if (count->second > 0) continue;
+    pin_counts_.erase(count);
+    entry.pinned_blocks &= ~(BlockMask{1} << block);
+  }
+  LinkEntry(entry);
+}
+
 const MemoryEntry* MemoryStore::FindBestRetainedEntry() const {
   return retained_entries_.empty() ? nullptr : &entries_.at(retained_entries_.rbegin()->second);
 }
@@ -123,8 +150,10 @@ void MemoryStore::UnlinkEntry(MemoryEntry& entry) {
     buffer_page_count_ -= CountSetBlocks(entry.present & ~entry.retained);
     return;
   }
+  buffer_page_count_ -= CountSetBlocks(entry.pinned_blocks & ~entry.retained);
   entry.unlink();
-  if ((entry.present & entry.retained) != 0) retained_entries_.erase({entry.priority, entry.key});
+  if ((entry.GetEvictableBlocks() & entry.retained) != 0)
+    retained_entries_.erase({entry.priority, entry.key});
 }
 
 // Destroys `entry` if it is empty and unpinned.
@@ -134,8 +163,10 @@ void MemoryStore::LinkEntry(MemoryEntry& entry) {
   } else if (entry.present == 0) {
     entries_.erase(ChunkKey(entry.key));
   } else {
-    if ((entry.present & ~entry.retained) != 0) idle_entries_.push_back(entry);
-    if ((entry.present & entry.retained) != 0) retained_entries_.emplace(entry.priority, entry.key);
+    buffer_page_count_ += CountSetBlocks(entry.pinned_blocks & ~entry.retained);
+    const BlockMask evictable = entry.GetEvictableBlocks();
+    if ((evictable & ~entry.retained) != 0) idle_entries_.push_back(entry);
+    if ((evictable & entry.retained) != 0) retained_entries_.emplace(entry.priority, entry.key);
   }
   UpdateUsage();
 }
@@ -155,15 +186,15 @@ void MemoryStore::MakeSpace(uint32_t page_count) {
         lowest != retained_entries_.end() && lowest->first.pool == RetentionPool::kPolicy;
     const ChunkKey key = (has_policy_entry ? lowest : retained_entries_.begin())->second;
     MemoryEntry& entry = entries_.at(key);
-    stats_.reclaimed_bytes.Add(entry.pages.size() * kBlockSize);
-    EvictBlocks(entry, entry.present);
+    stats_.reclaimed_bytes.Add(uint64_t{CountSetBlocks(entry.GetEvictableBlocks())} * kBlockSize);
+    EvictBlocks(entry, entry.GetEvictableBlocks());
     on_release_(key);
   }
 }
 
 void MemoryStore::EvictIdleEntry() {
   MemoryEntry& entry = idle_entries_.front();
-  EvictBlocks(entry, entry.present & ~entry.retained);
+  EvictBlocks(entry, entry.GetEvictableBlocks() & ~entry.retained);
 }
 
 void MemoryStore::EvictBlocks(MemoryEntry& entry, BlockMask blocks) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_node_map.hpp>
 #include <functional>
 #include <memory>
@@ -19,10 +20,13 @@ namespace tidepool {
 
 // The blocks of one chunk that are in memory.
 struct MemoryEntry : ListNode {
+  [[nodiscard]] BlockMask GetEvictableBlocks() const { return present & ~pinned_blocks; }
+
   ChunkKey key;
   BlockMask present = 0;
-  BlockMask retained = 0;      // Retained blocks that have no copy on flash.
-  RetentionPriority priority;  // Orders the entries that have retained blocks.
+  BlockMask pinned_blocks = 0;  // By MemoryStore::PinBlocks.
+  BlockMask retained = 0;       // Retained blocks that have no copy on flash.
+  RetentionPriority priority;   // Orders the entries that have retained blocks.
   boost::container::small_vector<uint32_t, 2> pages;  // Of the present blocks, in block order.
 
   std::weak_ptr<MemoryEntry> pin;
@@ -48,6 +52,8 @@ class MemoryStore : public std::enable_shared_from_this<MemoryStore> {
 
   // Creates an empty entry if `key` has none.
   EntryPin PinEntry(const ChunkKey& key);
+  // Keeps the present ones of `blocks` while the result exists, but not the entry's other blocks.
+  std::shared_ptr<const void> PinBlocks(const EntryPin& entry, BlockMask blocks);
   // Returns the unpinned entry with retained blocks that has the highest priority, or null.
   [[nodiscard]] const MemoryEntry* FindBestRetainedEntry() const;
   [[nodiscard]] BlockMask GetPresentBlocks(const ChunkKey& key) const;
@@ -74,6 +80,7 @@ class MemoryStore : public std::enable_shared_from_this<MemoryStore> {
   enum class PageState : uint8_t { kFreeOrCommitted, kForBuffer, kForRetainedBlock };
 
   void UnpinEntry(MemoryEntry& entry);
+  void ChangePinCounts(MemoryEntry& entry, BlockMask blocks, int change);
   void UnlinkEntry(MemoryEntry& entry);
   void LinkEntry(MemoryEntry& entry);
   void MakeSpace(uint32_t page_count);
@@ -90,6 +97,7 @@ class MemoryStore : public std::enable_shared_from_this<MemoryStore> {
   ReleaseHandler on_release_;
   PageAllocator allocator_;
   std::vector<PageState> page_states_;
+  boost::unordered_flat_map<uint32_t, uint32_t> pin_counts_;  // By page, for PinBlocks.
   // The uncommitted and pinned pages, other than those of `retained` blocks.
   uint32_t buffer_page_count_ = 0;
   uint32_t peak_buffer_page_count_ = 0;

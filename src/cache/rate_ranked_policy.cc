@@ -25,12 +25,20 @@ constexpr double kAbandonmentMargin = 1.25;
 // The best stable rank scores this much above the worst. Datasets whose rates differ by less share
 // the cache, and do not displace each other as their rates fluctuate.
 constexpr double kRankSpread = 1;
+// An extent that has waited a whole pass for its next read scores this much above one just read,
+// whose eviction wastes none of the time for which it was retained.
+constexpr double kAgeSpread = 1;
 // Above this Dataset::skew, extents rank by their own counts. A scan has a skew of 0 or less.
 constexpr double kMinSkew = 0.005;
+// They start to once it is this many standard errors above that. A small cache has few samples, and
+// ranking a scan by count evicts exactly the extents that it has yet to read.
+constexpr double kSkewErrorCount = 3;
 constexpr size_t kSkewSampleAttemptCount = 8;
 constexpr uint64_t kMaxSkewSizeRatio = 4;  // Between two extents whose counts are compared.
 // A reuse window must beat the hit rate of a fixed subset by this factor.
 constexpr double kMinReuseAdvantage = 1.5;
+// Exceeds every other score: a known read precedes any that the policy can only expect.
+constexpr double kAnnouncedReadScore = 1e6;
 constexpr size_t kSampleCount = 64;       // Residents that one eviction compares.
 constexpr size_t kMaxSearchCount = 1024;  // Residents that EvictIf examines.
 constexpr size_t kHistoryEntriesPerResident = 8;
@@ -45,9 +53,9 @@ double GetRankFraction(const CacheExtent& extent, bool reverse_rank) {
 }  // namespace
 
 RateRankedPolicy::RateRankedPolicy(PolicyOptions options)
-    : options_(options), random_(options.seed) {
-  resident_indexes_.reserve(GetExpectedExtentCount(options.capacity));
-  history_.Reserve(kHistoryEntriesPerResident * GetExpectedExtentCount(options.capacity));
+    : options_(std::move(options)), random_(options_.seed) {
+  resident_indexes_.reserve(GetExpectedExtentCount(options_.capacity));
+  history_.Reserve(kHistoryEntriesPerResident * GetExpectedExtentCount(options_.capacity));
 }
 
 void RateRankedPolicy::RecordHit(const CacheExtent& extent, double fraction) {
@@ -69,7 +77,7 @@ void RateRankedPolicy::RecordMiss(const CacheExtent& extent, double fraction) {
   const ExtentReads reads = history_.GetReads(extent.id());
   Dataset& dataset = CountRead(extent, fraction, reads);
   // Without this decay, a scan that is ranked by count would get no hit that could correct that.
-  dataset.skew.Add(0, GetSampleWeight(byte_count));
+  dataset.AddSkewSample(0, GetSampleWeight(byte_count));
   const double read_rate = GetActivity(dataset) * GetTypicalCount(dataset) / GetScorePerReadRate();
   dataset.reuse_window = dataset.reuse_times.FindBestWindow(kMinReuseAdvantage * read_rate);
   history_.Reserve(kHistoryEntriesPerResident * residents_.size());
@@ -81,6 +89,18 @@ std::optional<CacheExtent> RateRankedPolicy::Evict(const CacheExtent* candidate)
   if (candidate != nullptr && IsRetainedDownstream(*candidate)) return std::nullopt;
   const Resident* victim = FindVictim(candidate);
   return victim == nullptr ? std::nullopt : Remove(victim->extent.id());
+}
+
+// The fixed subset takes equal parts of the dataset, so its unread part gets this much space.
+uint64_t RateRankedPolicy::GetReplaceableSize(uint64_t dataset_tag) const {
+  const auto found = datasets_.find(dataset_tag);
+  if (found == datasets_.end() || !IsInFirstPass(found->second)) return 0;
+  const double size = std::min(GetOwnedSize(found->second), static_cast<double>(options_.capacity));
+  return static_cast<uint64_t>(size * std::max(1 - found->second.pass_count, 0.0));
+}
+
+bool RateRankedPolicy::WasRead(const CacheExtent& extent) const {
+  return residents_[resident_indexes_.at(extent.id())].reads.count > 0;
 }
 
 // Space for k extents that takes any of n misses admits about k * ln(n / k) of them, as each better
@@ -101,7 +121,11 @@ const RateRankedPolicy::Resident* RateRankedPolicy::FindVictim(const CacheExtent
   const bool is_exhaustive = residents_.size() <= kSampleCount;
   for (size_t index = 0; index < std::min(kSampleCount, residents_.size()); ++index) {
     const Resident& resident = residents_[is_exhaustive ? index : random_() % residents_.size()];
-    const double score = ComputeScore(resident);
+    double score = ComputeScore(resident);
+    if (score < lowest_score && options_.has_announced_read &&
+        options_.has_announced_read(resident.extent)) {
+      score += kAnnouncedReadScore;
+    }
     if (score < lowest_score) {
       lowest_score = score;
       victim = &resident;
@@ -195,7 +219,7 @@ void RateRankedPolicy::UpdateSkew(Dataset& dataset, const Resident& hit, double 
       continue;
     }
     const double difference = (hit.reads.count - other.reads.count) / count_weight_;
-    dataset.skew.Add(std::clamp(difference, -1.0, 1.0), GetSampleWeight(byte_count));
+    dataset.AddSkewSample(std::clamp(difference, -1.0, 1.0), GetSampleWeight(byte_count));
     return;
   }
 }
@@ -211,7 +235,14 @@ double RateRankedPolicy::GetSampleWeight(double byte_count) const {
 
 void RateRankedPolicy::MovingAverage::Add(double sample, double sample_weight) {
   weight = std::min(weight, 1.0) + sample_weight;
-  value = std::lerp(value, sample, sample_weight / weight);
+  const double share = sample_weight / weight;
+  variance = std::pow(1 - share, 2) * variance + std::pow(share * (sample - value), 2);
+  value = std::lerp(value, sample, share);
+}
+
+void RateRankedPolicy::Dataset::AddSkewSample(double sample, double sample_weight) {
+  skew.Add(sample, sample_weight);
+  is_skewed = skew.value > kMinSkew + (is_skewed ? 0 : kSkewErrorCount * std::sqrt(skew.variance));
 }
 
 void RateRankedPolicy::AdvanceTime(double byte_count) {
@@ -264,6 +295,10 @@ double RateRankedPolicy::GetMeanCount(const Dataset& dataset) const {
   return dataset.ordinary_read_bytes / count_weight_ / GetOwnedSize(dataset);
 }
 
+bool RateRankedPolicy::IsInFirstPass(const Dataset& dataset) const {
+  return dataset.prior_count.value < kMaxFirstPassPriorCount && GetMeanCount(dataset) < 1;
+}
+
 // The mean of prior counts is the higher one if the reads cover only part of the dataset.
 double RateRankedPolicy::GetTypicalCount(const Dataset& dataset) const {
   return std::max(GetMeanCount(dataset), dataset.prior_count.value);
@@ -306,17 +341,19 @@ double RateRankedPolicy::ComputeScore(const Resident& resident) const {
   if (found == datasets_.end()) return rank - 1;
   const Dataset& dataset = found->second;
   const double count = reads.count / count_weight_;
-  if (dataset.skew.value > kMinSkew) return GetActivity(dataset) * count * (1 + (kRankSpread / 2));
+  if (dataset.is_skewed) return GetActivity(dataset) * count * (1 + (kRankSpread / 2));
 
   if (GetAge(reads) < dataset.reuse_window.length) {
     return dataset.reuse_window.hit_rate * GetScorePerReadRate() * (1 + kRankSpread + rank);
   }
 
   const double expected_count = std::clamp(GetTypicalCount(dataset), count - 2, count + 2);
-  const bool is_first_pass =
-      dataset.prior_count.value < kMaxFirstPassPriorCount && GetMeanCount(dataset) < 1;
-  return GetActivity(dataset) * expected_count * (is_first_pass ? kFirstPassFactor : 1) *
-         (IsAbandoned(dataset, resident) ? kIdleActivityFactor : 1) * (1 + (kRankSpread * rank));
+  // In the first pass, age would favor the start of the epoch and concentrate the later misses.
+  const double age =
+      std::clamp(dataset.pass_count - std::max(resident.last_read_pass, 1.0), 0.0, 1.0);
+  return GetActivity(dataset) * expected_count * (IsInFirstPass(dataset) ? kFirstPassFactor : 1) *
+         (IsAbandoned(dataset, resident) ? kIdleActivityFactor : 1) *
+         (1 + (kRankSpread * rank) + (kAgeSpread * age));
 }
 
 }  // namespace tidepool

@@ -26,6 +26,8 @@ class RateRankedPolicy final : public EvictionPolicy {
   void RecordMiss(const CacheExtent& extent, double fraction) override;
   std::optional<CacheExtent> Evict(const CacheExtent* candidate) override;
   std::optional<CacheExtent> EvictIf(const ExtentPredicate& predicate) override;
+  [[nodiscard]] uint64_t GetReplaceableSize(uint64_t dataset_tag) const override;
+  [[nodiscard]] bool WasRead(const CacheExtent& extent) const override;
   bool IsLikelyToStay(const CacheExtent& extent) override;
   void Insert(const CacheExtent& extent) override;
   std::optional<CacheExtent> Remove(uint64_t id) override;
@@ -45,11 +47,14 @@ class RateRankedPolicy final : public EvictionPolicy {
   struct MovingAverage {
     double value = 0;
     double weight = 0;
+    double variance = 0;  // Of `value`, as an estimate of the mean.
 
     void Add(double sample, double sample_weight);
   };
 
   struct Dataset {
+    void AddSkewSample(double sample, double sample_weight);
+
     uint64_t size = 0;
     double last_read_time = 0;
     double pass_count = 0;         // Bytes read, without outliers, in multiples of the owned size.
@@ -61,6 +66,7 @@ class RateRankedPolicy final : public EvictionPolicy {
     double longest_reuse_time = 0;  // Between two reads of one extent.
     MovingAverage prior_count;      // The count that an extent has before a read.
     MovingAverage skew;             // Positive if extents with higher counts are hit more often.
+    bool is_skewed = false;
     ReuseHistogram reuse_times;
     ReuseWindow reuse_window;
   };
@@ -77,6 +83,7 @@ class RateRankedPolicy final : public EvictionPolicy {
   [[nodiscard]] double GetActivity(const Dataset& dataset) const;
   [[nodiscard]] double GetOwnedSize(const Dataset& dataset) const;
   [[nodiscard]] double GetMeanCount(const Dataset& dataset) const;
+  [[nodiscard]] bool IsInFirstPass(const Dataset& dataset) const;
   [[nodiscard]] double GetTypicalCount(const Dataset& dataset) const;
   [[nodiscard]] double GetScorePerReadRate() const;
   [[nodiscard]] bool IsRetainedDownstream(const CacheExtent& extent) const;

@@ -16,6 +16,9 @@ constexpr double kNearlyFullShare = 0.85;
 // Bounds the time of one call. Each call admits far less, so expired extents delay no eviction.
 constexpr int kMaxExpiredCountPerCall = 32;
 
+// A job's first steps and its stalls pause its reads for longer than it has paused them before.
+constexpr Duration kPauseMargin = 1500ms;
+
 uint64_t GetShareSize(uint64_t capacity, double share) {
   return static_cast<uint64_t>(static_cast<double>(capacity) * share);
 }
@@ -30,9 +33,12 @@ RetainedSet::RetainedSet(const CacheConfig& config, PolicyOptions options, Cache
       max_extent_count_(GetMaxExtentCount(options.capacity)),
       extent_alignment_(GetExtentAlignment(options.capacity)),
       stats_(stats),
-      on_change_(std::move(on_change)),
-      policy_(CreateEvictionPolicy(config.eviction_policy, options)) {
+      on_change_(std::move(on_change)) {
   chunks_.reserve(GetExpectedExtentCount(options.capacity));
+  options.has_announced_read = [this](const CacheExtent& extent) {
+    return chunks_.at(extent.key).last_announced_use > latest_read_time_;
+  };
+  policy_ = CreateEvictionPolicy(config.eviction_policy, std::move(options));
 }
 
 void RetainedSet::SetCapacity(uint64_t capacity) {
@@ -46,6 +52,7 @@ void RetainedSet::SetTierShare(const TierShare& share) {
 }
 
 void RetainedSet::RecordRead(const Chunk& chunk, BlockMask blocks, TimePoint now) {
+  latest_read_time_ = now;
   ExpireCheckpoints(now);
   ExpireAnnounced(now);
   if (const auto found = chunks_.find(chunk.key); found != chunks_.end()) {
@@ -109,17 +116,23 @@ bool RetainedSet::RetainAnnounced(const Chunk& chunk, const AnnouncedBlocks& ann
   const bool is_required = space == AnnouncedSpace::kDisplacing;
   // The misses of a running scan are spread evenly, so an early load avoids no burst at the source.
   // It would add a hop, and a miss for each extent that it displaces.
-  const bool is_scanned =
-      space == AnnouncedSpace::kSpare && active_datasets_.IsActive(GetDatasetTag(chunk), now);
+  const bool is_scanned = space == AnnouncedSpace::kSpare &&
+                          active_datasets_.IsActive(GetDatasetTag(chunk), now - kPauseMargin);
   const bool may_displace =
       !is_scanned && announced_.byte_count() < (is_required ? capacity_ / 2 : allowance);
+  // In a first pass every read is a miss, and a load costs no hit but absorbs the source's delays.
+  const bool may_replace =
+      announced_.byte_count() <
+      std::min(capacity_ / 2, policy_->GetReplaceableSize(GetDatasetTag(chunk)));
   // Buffers take the free space of a nearly full cache back, at the expense of the policy.
+  const bool is_free_space_reserved = is_scanned && !may_replace && IsNearlyFull();
   const uint64_t reserved_size =
-      is_scanned && IsNearlyFull() ? capacity_ - std::min(byte_count_, capacity_) : 0;
+      is_free_space_reserved ? capacity_ - std::min(byte_count_, capacity_) : 0;
   BlockMask added = GetAdmissibleBlocks(chunk, announced.blocks);
   while (!HasSpace((uint64_t{CountSetBlocks(added)} * kBlockSize) + reserved_size)) {
     std::optional<CacheExtent> victim = checkpoints_.PopStale().or_else(
         [&] { return PopFinished(GetDatasetTag(chunk), announced.first_use, now); });
+    if (!victim && may_replace) victim = PopReplaceable(GetDatasetTag(chunk), now);
     if (!victim && may_displace) {
       victim =
           policy_->EvictIf([&](const CacheExtent& extent) { return !IsAnnounced(extent, now); });
@@ -160,11 +173,19 @@ std::optional<CacheExtent> RetainedSet::PopFinished(uint64_t dataset_tag, TimePo
     if (tag == dataset_tag) return false;
     const std::optional<TimePoint> last_use = announced_datasets_.FindLastUseTime(tag);
     if (!last_use) return !active_datasets_.FindLastUseTime(tag);
-    return !announced_datasets_.IsActive(tag, now) && *last_use < use_time &&
+    return !announced_datasets_.IsActive(tag, now - kPauseMargin) && *last_use < use_time &&
            !IsAnnounced(extent, now);
   });
   if (!victim) next_search_time_ = now + 1s;
   return victim;
+}
+
+// An extent from before the node's restart still awaits its read in this pass.
+std::optional<CacheExtent> RetainedSet::PopReplaceable(uint64_t dataset_tag, TimePoint now) {
+  return policy_->EvictIf([&](const CacheExtent& extent) {
+    return extent.dataset_tag == dataset_tag && policy_->WasRead(extent) &&
+           chunks_.at(extent.key).last_announced_use <= now;
+  });
 }
 
 // An extent that was read now competes as the miss that it would have been.

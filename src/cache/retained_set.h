@@ -25,6 +25,7 @@ class RetainedSet {
 
   RetainedSet(const CacheConfig& config, PolicyOptions options, CacheStats& stats,
               ChangeHandler on_change);
+  RetainedSet(RetainedSet&&) = delete;
 
   // Evicts down to `capacity` bytes.
   void SetCapacity(uint64_t capacity);
@@ -61,6 +62,7 @@ class RetainedSet {
   [[nodiscard]] std::optional<CacheExtent> FindExtent(const ChunkKey& key, BlockMask blocks) const;
   [[nodiscard]] RetentionPriority GetPriority(const ChunkKey& key) const;
 
+  [[nodiscard]] bool IsNearlyFull() const;
   // Returns whether `extent`, if it were admitted, would probably be evicted before its next read.
   bool IsTransient(const CacheExtent& extent);
 
@@ -85,10 +87,11 @@ class RetainedSet {
   [[nodiscard]] bool IsAnnounced(const CacheExtent& extent, TimePoint now) const;
   // Removes an extent, other than of `dataset_tag`, that no job is expected to read any more.
   std::optional<CacheExtent> PopFinished(uint64_t dataset_tag, TimePoint use_time, TimePoint now);
+  // Removes an extent of `dataset_tag` that has been read, and has no further read announced.
+  std::optional<CacheExtent> PopReplaceable(uint64_t dataset_tag, TimePoint now);
   // Returns the extents that a read of `blocks` adds.
   [[nodiscard]] BlockMask GetAdmissibleBlocks(const Chunk& chunk, BlockMask blocks) const;
   [[nodiscard]] bool HasSpace(uint64_t size) const;
-  [[nodiscard]] bool IsNearlyFull() const;
   [[nodiscard]] bool DoesVersionFit(uint64_t version_size) const;
   [[nodiscard]] bool ExceedsCheckpointShare(uint64_t added_size) const;
   bool MakeSpace(uint64_t size, const CacheExtent* candidate);
@@ -114,6 +117,7 @@ class RetainedSet {
   AnnouncedPool announced_;
   ActiveDatasets active_datasets_;
   ActiveDatasets announced_datasets_;
+  TimePoint latest_read_time_ = TimePoint::min();
   TimePoint next_search_time_ = TimePoint::min();  // Of PopFinished, after it found nothing.
   std::unique_ptr<EvictionPolicy> policy_;
 };

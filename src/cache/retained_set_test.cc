@@ -408,5 +408,35 @@ TEST_F(RetainedSetTest, PublishLargerThanTheShareLeavesItWhenRead) {
   EXPECT_LT(tier_.CountRetained(std::span(tokens_).first(25)), 15);
 }
 
+TEST_F(RetainedSetTest, BuffersDisplaceExtentsWithoutAnAnnouncedReadFirst) {
+  const std::vector<Chunk> chunks = MakeDataset(1, 1, 100);
+  tier_.ReadChunks(chunks);
+  const std::vector announced(chunks.begin(), chunks.begin() + 50);
+  tier_.AnnounceChunks(announced, 10s);
+  tier_.retained.SetCapacity(70 * kMiB);
+  EXPECT_EQ(tier_.ReadChunks(announced).size(), 0);
+}
+
+TEST_F(RetainedSetTest, BuffersDisplaceTheExtentsOfAScanThatWereJustRead) {
+  const std::vector<Chunk> chunks = MakeDataset(1, 1, 100);
+  for (int epoch = 0; epoch < 2; ++epoch) tier_.ReadChunks(chunks);
+  tier_.retained.SetCapacity(80 * kMiB);
+  tier_.retained.SetCapacity(100 * kMiB);
+  // Eviction by rank alone would take 10 chunks of each half.
+  EXPECT_LE(tier_.ReadChunks({chunks.begin(), chunks.begin() + 50}).size(), 4);
+}
+
+TEST_F(RetainedSetTest, AnnouncedReadsOfAFirstPassTakeTheSpaceOfItsUnreadPart) {
+  const std::vector<Chunk> chunks = MakeDataset(1, 1, 400);
+  tier_.ReadChunks({chunks.begin(), chunks.begin() + 280});
+  const std::vector unread(chunks.begin() + 280, chunks.end());
+  EXPECT_NEAR(tier_.AnnounceChunks(unread, 1s), 30, 1);
+  for (const Chunk& chunk : unread) {
+    tier_.now += 1s;
+    tier_.ReadChunks({chunk});
+  }
+  EXPECT_LE(tier_.ReadChunks(chunks).size(), 305);
+}
+
 }  // namespace
 }  // namespace tidepool

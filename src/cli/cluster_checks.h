@@ -5,7 +5,7 @@
 #include <string>
 
 #include "cli/finding.h"
-#include "client/client_config.h"
+#include "client/runtime/client_config.h"
 #include "control/protocol.h"
 
 namespace tidepool {

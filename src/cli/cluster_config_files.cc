@@ -9,8 +9,8 @@
 #include "base/config.h"
 #include "cli/credentials.h"
 #include "cli/json.h"
-#include "client/client_config.h"
-#include "meta/meta_config.h"
+#include "client/runtime/client_config.h"
+#include "meta/epoch/meta_config.h"
 #include "node/node_config.h"
 #include "source_server/source_server_config.h"
 

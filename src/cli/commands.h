@@ -32,5 +32,6 @@ void AddWarmCommand(CLI::App& app);
 void AddServerCommands(CLI::App& app);  // node, meta, source
 void AddStatusCommand(CLI::App& app);
 void AddTopCommand(CLI::App& app);
+void AddStallsCommand(CLI::App& app);
 
 }  // namespace tidepool

@@ -68,9 +68,9 @@ class Examination {
     const bool is_source_usable = co_await ExamineSource(cluster.source);
 
     const uint64_t host_count = std::max(cluster.node_count, arguments_.host_count);
-    const uint64_t address_count = cluster.node_count == 0
-                                       ? host_count
-                                       : cluster.address_count * host_count / cluster.node_count;
+    // A process needs one connection for all threads of a peer, and at times a second.
+    const uint64_t address_count =
+        cluster.address_count > cluster.node_count ? 2 * host_count : host_count;
     // With a node, a client connects to peers only while it bypasses that node.
     const uint64_t client_address_count =
         config_.node_socket.empty() ? std::min(address_count, config_.read.max_connections) : 0;
@@ -171,6 +171,26 @@ Finding CheckFlash(EventLoop& loop, std::filesystem::path node_config_path,
   return loop.Run(CheckFlashDirectory(loop, config->cache));
 }
 
+Finding CheckPayloadEncryption(const SecurityConfig& security,
+                               const std::filesystem::path& client_config_path,
+                               std::filesystem::path node_config_path) {
+  if (security.certificate_file.empty())
+    return MakeFinding(Severity::kSkipped, "the configuration has no [security] credentials");
+  if (node_config_path.empty()) node_config_path = client_config_path.parent_path() / "node.toml";
+  const auto node = ParseConfig(ConfigTable::LoadFile(node_config_path), ParseNodeConfig);
+  std::vector<std::string> paths;
+  if (!security.encrypt_payloads) paths.push_back(client_config_path);
+  if (node && !node->security.encrypt_payloads) paths.push_back(node_config_path);
+  if (paths.empty()) {
+    return MakeFinding(Severity::kOk, "the {} all data inside TLS",
+                       node ? "client and the node send" : "client sends");
+  }
+  return MakeFinding(Severity::kWarning,
+                     "security.encrypt_payloads is false in {:n:}: anyone on the network can read "
+                     "and forge data",
+                     paths);
+}
+
 // Reads the first byte of the first non-empty object with the key prefix of `path`.
 Status ProbeRead(const Client& client, const std::string& path) {
   return RunWithVersion({client}, path, {}, [](const VersionContext& context) -> Status {
@@ -241,6 +261,8 @@ Result<Findings> RunChecks(const DoctorArguments& arguments) {
     findings.emplace_back("server_certificates",
                           CheckExpiration(first_to_expire, loop->clock().GetWallTime()));
   }
+  findings.emplace_back(
+      "encryption", CheckPayloadEncryption(config->security, *path, arguments.node_config_path));
   findings.emplace_back(
       "flash", CheckFlash(*loop, arguments.node_config_path, *path, may_node_have_other_mounts));
   if (is_usable) ProbeDatasets(arguments, findings);

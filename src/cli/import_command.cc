@@ -25,8 +25,10 @@ Status ImportLocation(Draft& draft, const ImportArguments& arguments) {
   if (!location.empty() && !location.contains("://")) {
     location = std::filesystem::absolute(location);
   }
+  ImportOptions options = arguments.options;
+  options.key_prefix += '/';
   ProgressBar bar("Importing");
-  return draft.Import(location, arguments.options, bar.GetCallback());
+  return draft.Import(location, options, bar.GetCallback());
 }
 
 void AddImportOptions(CLI::App& command, ImportOptions& options) {
@@ -46,6 +48,7 @@ void AddImportOptions(CLI::App& command, ImportOptions& options) {
                   "Log finished objects here, so that a repeated import skips them (copies: only "
                   "with the same --attempt)")
       ->type_name("FILE");
+  command.add_option("--prefix", options.key_prefix, "Put the keys below this key directory");
   CLI::Option* shard_count =
       command
           .add_option("--shard-count", options.shard_count, "Split the keys into this many shards")
@@ -55,6 +58,20 @@ void AddImportOptions(CLI::App& command, ImportOptions& options) {
       command.add_option("--shard-index", options.shard_index, "This writer's shard, from 0")
           ->needs(shard_count)
           ->group("MANY WRITERS"));
+  command
+      .add_option("--shard-depth", options.shard_depth,
+                  "Give each directory at this depth to one shard, which alone lists it")
+      ->needs(shard_count)
+      ->group("MANY WRITERS");
+  command
+      .add_option("--shard-boundaries", options.shard_boundaries,
+                  "Cut a flat S3 prefix after these comma-separated names. The shards take the "
+                  "ranges in turn, and list only their own")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("NAMES")
+      ->needs(shard_count)
+      ->group("MANY WRITERS");
 }
 
 }  // namespace
@@ -79,6 +96,7 @@ void AddImportCommand(CLI::App& app) {
           "its checksums, and its original is then the only copy.\n\n"
           "Examples:\n"
           "  tidepool import tokens s3://corpus/tokens --in-place --resume-file tokens.import\n"
+          "  tidepool import tokens s3://corpus/tokens/day-2 --base latest --prefix day-2\n"
           "  tidepool import tokens /mnt/shared/tokens --allow-unversioned");
 }
 

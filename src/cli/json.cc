@@ -44,6 +44,17 @@ void to_json(OutputJson& json, const DatasetInfo& dataset) {
           {"retain_count", dataset.retain_count}};
 }
 
+void to_json(OutputJson& json, const SnapshotInfo& snapshot) {
+  json = {{"dataset", snapshot.dataset},
+          {"name", snapshot.name},
+          {"rank_count", snapshot.rank_count},
+          {"total_bytes", snapshot.total_bytes},
+          {"age_s", std::chrono::duration<double>(snapshot.age).count()},
+          {"copy_count", snapshot.copy_count},
+          {"live_copy_count",
+           snapshot.live_copy_count ? OutputJson(*snapshot.live_copy_count) : OutputJson()}};
+}
+
 void to_json(OutputJson& json, const VersionInfo& version) {
   json = {{"dataset", version.dataset},
           {"version", version.number},

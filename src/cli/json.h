@@ -37,6 +37,7 @@ class JsonArrayPrinter {
 void to_json(OutputJson& json, const Error& error);
 void to_json(OutputJson& json, const DatasetInfo& dataset);
 void to_json(OutputJson& json, const VersionInfo& version);
+void to_json(OutputJson& json, const SnapshotInfo& snapshot);
 void to_json(OutputJson& json, const ObjectInfo& object);
 void to_json(OutputJson& json, const PlannedHop& hop);
 void to_json(OutputJson& json, const PinInfo& pin);

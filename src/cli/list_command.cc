@@ -4,6 +4,7 @@
 #include "cli/json.h"
 #include "cli/object_selection.h"
 #include "cli/output.h"
+#include "cli/snapshot_table.h"
 
 namespace tidepool {
 namespace {
@@ -13,6 +14,7 @@ struct ListArguments {
   std::string pin;
   std::string delimiter;
   bool lists_versions = false;
+  bool lists_snapshots = false;
 };
 
 Status ListDatasets(const CommandContext& context) {
@@ -26,6 +28,19 @@ Status ListDatasets(const CommandContext& context) {
                        dataset.retain_count == 0 ? "all" : std::to_string(dataset.retain_count)});
     }
     PrintTable(table);
+    AppendSnapshotTable(context.client.ListSnapshots().value_or({}));
+  });
+}
+
+// An empty `path` selects every dataset.
+Status ListSnapshots(const CommandContext& context, const std::string& path) {
+  const Result<DatasetPath> parts = path.empty() ? DatasetPath() : context.client.ResolvePath(path);
+  if (!parts) return std::unexpected(parts.error());
+  return context.client.ListSnapshots().transform([&](std::vector<SnapshotInfo> snapshots) {
+    std::erase_if(snapshots, [&](const SnapshotInfo& snapshot) {
+      return !path.empty() && snapshot.dataset != parts->dataset;
+    });
+    return context.is_json ? PrintJson(snapshots) : PrintSnapshotTable(snapshots);
   });
 }
 
@@ -73,6 +88,7 @@ Status ListObjects(const VersionContext& context, const std::string& delimiter) 
 }
 
 Status RunList(const CommandContext& context, const ListArguments& arguments) {
+  if (arguments.lists_snapshots) return ListSnapshots(context, arguments.path);
   if (arguments.path.empty()) return ListDatasets(context);
   if (arguments.lists_versions) return ListVersions(context, arguments.path);
   return RunWithVersion(context, arguments.path, arguments.pin,
@@ -89,6 +105,10 @@ void AddListCommand(CLI::App& app) {
   CLI::Option* path = command.add_option("PATH", arguments->path, "DATASET[@VERSION][/KEY_PREFIX]");
   command.add_flag("--versions", arguments->lists_versions, "List the dataset's versions")
       ->needs(path);
+  command
+      .add_flag("--snapshots", arguments->lists_snapshots,
+                "List the newest snapshot of each job, or of the dataset's")
+      ->excludes("--versions");
   command
       .add_option("--delimiter", arguments->delimiter,
                   "Group keys by this text; '/' lists one directory level")

@@ -30,6 +30,7 @@ int main(int argc, char** argv) {
   tidepool::AddLocalClusterCommands(app);
   tidepool::AddStatusCommand(app);
   tidepool::AddTopCommand(app);
+  tidepool::AddStallsCommand(app);
   tidepool::AddDoctorCommand(app);
   tidepool::AddInitCommand(app);
   tidepool::AddServerCommands(app);

@@ -49,6 +49,10 @@ void PrintTable(const Table& table) {
 }
 
 std::string EscapeText(std::string_view text) {
+  const auto is_printable_ascii = [](char character) {
+    return character >= ' ' && character <= '~';
+  };
+  if (std::ranges::all_of(text, is_printable_ascii)) return std::string(text);
   std::string literal = std::format("{:?}", text);
   const size_t quoting_size = 2 + std::ranges::count(text, '"') + std::ranges::count(text, '\\');
   return literal.size() == text.size() + quoting_size ? std::string(text) : literal;

@@ -11,7 +11,7 @@
 #include <random>
 #include <ranges>
 
-#include "client/directory_scanner.h"
+#include "client/write/directory_scanner.h"
 
 namespace tidepool {
 namespace {

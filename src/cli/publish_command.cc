@@ -4,7 +4,7 @@
 #include "cli/commands.h"
 #include "cli/draft_arguments.h"
 #include "cli/progress_bar.h"
-#include "client/directory_scanner.h"
+#include "client/write/directory_scanner.h"
 
 namespace tidepool {
 namespace {

@@ -7,8 +7,8 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "meta/meta_config.h"
-#include "meta/meta_service.h"
+#include "meta/epoch/meta_config.h"
+#include "meta/server/meta_service.h"
 #include "node/node.h"
 #include "source_server/source_server.h"
 

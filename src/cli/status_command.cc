@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/json.h"
 #include "cli/output.h"
+#include "cli/snapshot_table.h"
 
 namespace tidepool {
 namespace {
@@ -82,6 +83,9 @@ void PrintStatus(const ClusterStatus& status) {
 Status RunStatus(const CommandContext& context) {
   const Result<ClusterStatus> status = context.client.GetClusterStatus();
   if (!status) return std::unexpected(status.error());
+  const bool is_serving = !status->cluster_id.empty();
+  const auto snapshots =
+      is_serving ? context.client.ListSnapshots().value_or({}) : std::vector<SnapshotInfo>();
   if (context.is_json) {
     PrintJson({{"cluster_id", status->cluster_id},
                {"source", status->source},
@@ -91,9 +95,11 @@ Status RunStatus(const CommandContext& context) {
                {"problems", status->problems},
                {"unsupported_etcd_version", status->unsupported_etcd_version},
                {"retention_backlog", DescribeRetentionBacklog(status->retention_backlog)},
+               {"snapshots", snapshots},
                {"nodes", status->nodes}});
   } else {
     PrintStatus(*status);
+    AppendSnapshotTable(snapshots);
   }
   if (!status->problems.empty())
     return MakeError(ErrorCode::kUnavailable, "{}", status->problems.front());

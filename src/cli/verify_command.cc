@@ -2,12 +2,12 @@
 #include "cli/output.h"
 #include "cli/progress_bar.h"
 #include "cli/selection_command.h"
-#include "client/object_verifier.h"
+#include "client/read/object_verifier.h"
 
 namespace tidepool {
 namespace {
 
-Status RunVerify(const VersionContext& context) {
+Status RunVerify(const VersionContext& context, KeyShard shard) {
   const Result<ObjectSelection> resolved = ObjectSelection::Resolve(context.version, context.key);
   if (!resolved && !IsDamage(resolved.error())) return DiscardValue(resolved);
   const ObjectSelection selection =
@@ -15,16 +15,18 @@ Status RunVerify(const VersionContext& context) {
   const Result<Progress> totals = selection.CountTotals();
   // Unlike a listing, the verification continues after a damaged manifest page.
   if (!totals && !IsDamage(totals.error())) return std::unexpected(totals.error());
-  Progress shown_totals;
+  const bool has_totals = totals && shard.count == 1;
+  Progress shown_totals = has_totals ? *totals : Progress();
   std::optional<ProgressBar> bar("Verifying");
   const auto show_progress = [&](Progress progress) {
-    shown_totals = totals.value_or(progress);
+    if (!has_totals) shown_totals = progress;
     progress.total_object_count = shown_totals.total_object_count;
     progress.total_byte_count = shown_totals.total_byte_count;
     bar->Update(progress);
   };
-  const Result<DamageReport> report = context.version.Verify(
-      selection.prefix(), show_progress, selection.object() ? KeyMatch::kExact : KeyMatch::kPrefix);
+  const Result<DamageReport> report =
+      context.version.Verify(selection.prefix(), show_progress,
+                             selection.object() ? KeyMatch::kExact : KeyMatch::kPrefix, shard);
   bar.reset();
   if (!report) return std::unexpected(report.error());
 
@@ -37,7 +39,7 @@ Status RunVerify(const VersionContext& context) {
     damaged_objects.push_back({{"key", key}, {"error", error}});
     damage_report += std::format("\n{:?}: {}", key, EscapeText(error.message));
   }
-  PrintSummary(context, "Checked", totals.value_or(shown_totals),
+  PrintSummary(context, "Checked", shown_totals,
                damaged_count == 0 ? ": every checksum matches" : ":" + damage_report,
                {{"damaged_count", damaged_count}, {"damaged_objects", damaged_objects}});
   if (damaged_count == 0) return {};
@@ -48,10 +50,20 @@ Status RunVerify(const VersionContext& context) {
 }  // namespace
 
 void AddVerifyCommand(CLI::App& app) {
-  AddVersionCommand(app, "verify", "Check objects in the source tier against their checksums",
-                    RunVerify, {.bypasses_caches = true})
-      .group(kDataGroup)
-      ->footer("Example:\n  tidepool verify tokens@3");
+  auto shard = std::make_shared<KeyShard>();
+  CLI::App& command = AddVersionCommand(
+      app, "verify", "Check objects in the source tier against their checksums",
+      [shard](const VersionContext& context) { return RunVerify(context, *shard); },
+      {.bypasses_caches = true});
+  CLI::Option* shard_count = command.add_option(
+      "--shard-count", shard->count, "Split the keys into this many ranges of similar size");
+  shard_count->needs(
+      command.add_option("--shard-index", shard->index, "This process's range, from 0")
+          ->needs(shard_count));
+  command.group(kDataGroup)
+      ->footer(
+          "Examples:\n  tidepool verify tokens@3\n"
+          "  tidepool verify tokens@3 --shard-count 16 --shard-index \"$HOST_INDEX\"");
 }
 
 }  // namespace tidepool

@@ -1,3 +1,3 @@
 tidepool_add_module(client
-  DEPENDS tidepool_control tidepool_read tidepool_cache tidepool_source
+  DEPENDS tidepool_control tidepool_read tidepool_cache tidepool_source tidepool_stalls
   TEST_DEPENDS tidepool_sim)

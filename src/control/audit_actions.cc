@@ -4,7 +4,7 @@
 #include <array>
 #include <utility>
 
-#include "control/protocol.h"
+#include "control/snapshot_protocol.h"
 
 namespace tidepool {
 namespace {
@@ -24,6 +24,10 @@ constexpr auto kActions = std::to_array<MethodAction>({
     {kCommitDraft.GetId(), "commit"},
     {kCommitDraftWithOptions.GetId(), "commit"},
     {kAbortDraft.GetId(), "abort_draft"},
+    {kJoinSnapshotJob.GetId(), "join_snapshot_job"},
+    {kLocateParts.GetId(), "open_snapshot"},
+    {kPollSnapshotJob.GetId(), "report_snapshot"},
+    {kListSnapshots.GetId(), "list_snapshots"},
     {kDeleteVersion.GetId(), "delete"},
     {kSetRetention.GetId(), "set_retention"},
     {kCollectGarbage.GetId(), "gc"},

@@ -65,7 +65,7 @@ class HostAgentImpl final : public HostAgent {
   }
 
   void RegisterMethods(RpcServer& server) override {
-    RegisterControlPing(server);
+    RegisterControlPing(server, [] { return kHeartbeatInterval; });
     activity_sender_.RegisterMethods(server);
     RegisterControlMethod(server, kAbandonOpens,
                           std::bind_front(&HostAgentImpl::HandleAbandon, this));
@@ -110,6 +110,7 @@ class HostAgentImpl final : public HostAgent {
 
   void HandleHeartbeatReply(const wire::HeartbeatReplyT& reply, bool has_new_grants) {
     if (has_new_grants) ++grants_change_count_;
+    service_.set_heartbeat_interval(membership_.heartbeat_interval());
     const size_t boot_count = boot_history_.boot_ids().size();
     const bool has_rebooted = boot_history_.RecordHeartbeatReply(clock_.Now(), reply.is_name_shared,
                                                                  membership_.heartbeat_interval());

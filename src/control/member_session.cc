@@ -9,7 +9,8 @@
 namespace tidepool {
 namespace {
 
-constexpr Duration kHeartbeatTimeoutMargin = 2s;  // Added to the interval.
+// A heartbeat that times out is repeated no sooner than if it had succeeded twice.
+constexpr int kHeartbeatTimeoutIntervalCount = 3;
 constexpr Duration kMinHeartbeatInterval = 100ms;
 constexpr Duration kHeartbeatRetryDelay = 250ms;
 constexpr Duration kHeartbeatRetryDelayPerMember = 1ms;
@@ -125,7 +126,7 @@ Task<Result<uint64_t>> MemberSession::SendHeartbeat(const Address& address, uint
   if (options_.get_activity) heartbeat.activity = options_.get_activity();
   const auto reply = DecodeReply<wire::HeartbeatReplyT>(
       co_await rpc_.CallUnary(address, kHeartbeat.GetId(), {.header = Serialize(heartbeat)},
-                              interval_ + kHeartbeatTimeoutMargin));
+                              kHeartbeatTimeoutIntervalCount * interval_));
   if (!reply) co_return std::unexpected(reply.error());
   interval_ =
       std::clamp<Duration>(reply->interval_ms * 1ms, kHeartbeatInterval, kMaxHeartbeatInterval);

@@ -6,6 +6,8 @@
 #include <ranges>
 #include <utility>
 
+#include "control/snapshot_protocol.h"
+
 namespace tidepool {
 namespace {
 
@@ -14,10 +16,16 @@ constexpr Duration kCheckInterval = 125ms;
 // server. The maximum exceeds the interval of heartbeats, whose replies then replace the pings.
 constexpr Duration kMinSilenceBeforePing = 3 * kCheckInterval;
 constexpr Duration kMaxSilenceBeforePing = 4 * kMinSilenceBeforePing;
+// When every host of a large cluster waits, their pings and probes would leave the server no time
+// for their calls. So they are limited like the heartbeats, whose interval grows with the cluster.
+constexpr int kPingsPerHeartbeatInterval = 3;
+// A server's replies to heartbeats, and to pings, are less than this many intervals apart.
+constexpr int kMaxSilentIntervalCount = 4;
 constexpr Duration kInitialPingTimeout = 1s;
 constexpr Duration kMaxPingTimeout = 4s;
 constexpr Duration kMinProbeInterval = 1s;
 constexpr Duration kMaxProbeInterval = 8s;
+// After this time, a server that waits for `tidepool recover` ends the retries.
 constexpr Duration kRecoveryTimeout = 3s;
 constexpr Duration kUnboundedCallTimeout = 24h * 30;
 
@@ -26,7 +34,8 @@ constexpr std::array kReadOnlyMethods = {
     kControlPing.GetId(),     kGetMembers.GetId(),   kListPins.GetId(),
     kListDatasets.GetId(),    kListVersions.GetId(), kGetClusterStatus.GetId(),
     kDescribeCluster.GetId(), kProbeSource.GetId(),  kPrepareHostRelease.GetId(),
-    kIdentifyCluster.GetId(), kCheckPin.GetId()};
+    kIdentifyCluster.GetId(), kCheckPin.GetId(),     kLocateParts.GetId(),
+    kListSnapshots.GetId()};
 
 Error MakeRetryable(Error error) {
   if (!error.IsRetryable()) error.code = ErrorCode::kUnavailable;
@@ -95,11 +104,32 @@ Status CompareIdentities(const std::vector<Address>& addresses,
   return {};
 }
 
-bool HasRecoveryTimedOut(const Error& error, Duration elapsed) {
-  return error.message.ends_with(kRecoveryInstruction) && elapsed >= kRecoveryTimeout;
+bool ShouldCheckForRecovery(Method method, TimePoint start, TimePoint now, TimePoint deadline) {
+  return method != kRecoverCatalog.GetId() && now >= start + kRecoveryTimeout && now < deadline;
+}
+
+// The first attempt of an unbounded call, and of any call in a large cluster, may have worked for
+// any time before its server failed. Only the first attempt has kInitialPingTimeout.
+bool RestartsRetryTimeout(bool is_bounded, bool is_large_cluster, Duration ping_timeout,
+                          const Error& error) {
+  return (!is_bounded || is_large_cluster) && ping_timeout == kInitialPingTimeout &&
+         error.code == ErrorCode::kUnavailable;
+}
+
+// A failover repeats the work, so a slow source must not cause one for ever. A server that recovers
+// the catalog answers no probe.
+size_t CountMonitoredAttempts(Method method, size_t server_count) {
+  return method == kRecoverCatalog.GetId() ? 0 : 2 * (server_count - 1);
 }
 
 }  // namespace
+
+Error AddUpgradeRemedy(const Error& error, const Address& address) {
+  if (!error.message.starts_with("the server has no RPC method")) return error;
+  const std::string remedy =
+      std::format("{} runs an earlier release: upgrade the metadata nodes", address);
+  return AddContext(error, remedy).error();
+}
 
 MetaChannel::MetaChannel(Runtime& runtime, RpcClient& rpc, std::vector<Address> addresses,
                          Duration retry_timeout, bool resolves_cluster_id)
@@ -121,11 +151,9 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
   TimePoint deadline = start + retry_timeout_;
   const bool is_bounded = duration == CallDuration::kBounded && retry_timeout_ > 0s;
   Backoff backoff(10ms, 250ms);
-  // A failover repeats the work, so a slow source must not cause one for ever. A server that
-  // recovers the catalog answers no probe.
-  size_t monitored_attempt_count =
-      method == kRecoverCatalog.GetId() ? 0 : 2 * (addresses_.size() - 1);
+  size_t monitored_attempt_count = CountMonitoredAttempts(method, addresses_.size());
   FailedAttempts failures(method);
+  std::set<size_t> unrecovered_indexes;
   for (Duration ping_timeout = kInitialPingTimeout;;
        ping_timeout = std::min(ping_timeout * 2, kMaxPingTimeout)) {
     const auto get_timeout = [&] {
@@ -153,17 +181,31 @@ Task<Result<Message>> MetaChannel::CallWithRetries(Method method, Buffer request
     if (const auto refusal = failures.FindFinalRefusal(addresses_.size());
         refusal && !is_bypassable_)
       co_return std::unexpected(*refusal);
-    // The first attempt of an unbounded call may have worked for any time before its server failed.
-    if (!is_bounded && ping_timeout == kInitialPingTimeout &&
-        reply.error().code == ErrorCode::kUnavailable) {
+    if (RestartsRetryTimeout(is_bounded, IsLargeCluster(), ping_timeout, reply.error()))
       deadline = clock.Now() + retry_timeout_;
+    const TimePoint retry_time = clock.Now() + backoff.GetNextDelay(runtime_.random());
+    bool is_last_attempt = clock.Now() >= deadline;
+    if (ShouldCheckForRecovery(method, start, clock.Now(), deadline)) {
+      is_last_attempt =
+          co_await ConfirmRecoveryIsNeeded(index, retry_time - clock.Now(), unrecovered_indexes);
     }
-    if (clock.Now() >= deadline || HasRecoveryTimedOut(reply.error(), clock.Now() - start)) {
+    // It stays retryable, because an earlier attempt may have taken effect.
+    if (is_last_attempt) {
       co_return AddContext(MakeRetryable(reply.error()),
                            std::format("metadata service at {}", address));
     }
-    co_await clock.Sleep(backoff.GetNextDelay(runtime_.random()));
+    co_await clock.SleepUntil(retry_time);
   }
+}
+
+Task<bool> MetaChannel::ConfirmRecoveryIsNeeded(size_t index, Duration timeout,
+                                                std::set<size_t>& unrecovered_indexes) {
+  // The query must not delay a failover, so `timeout` is strict in a large cluster too.
+  const Identity identity = co_await WithTimeout(
+      runtime_.clock(), timeout, IdentifyServer(index, {}, timeout, kInitialPingTimeout));
+  if (identity && identity->needs_recovery) co_return !unrecovered_indexes.insert(index).second;
+  unrecovered_indexes.erase(index);
+  co_return false;
 }
 
 Task<Result<Message>> MetaChannel::SendRequest(size_t index, Method method, Buffer request,
@@ -185,15 +227,35 @@ Task<Result<Message>> MetaChannel::SendRequest(size_t index, Method method, Buff
     const Identity identity = co_await IdentifyServer(index, {}, kInitialPingTimeout, ping_timeout);
     if (GetErrorCode(identity) == ErrorCode::kInvalidArgument) *may_have_reached_server = false;
   }
+  if (!reply && *may_have_reached_server && !is_bypassable_)
+    co_return std::unexpected(AddUpgradeRemedy(reply.error(), addresses_[index]));
   co_return reply;
 }
 
 Task<Result<Message>> MetaChannel::CallServer(Address address, Method method, Message request,
                                               Duration timeout, Duration ping_timeout,
                                               std::shared_ptr<bool> may_have_reached_server) {
-  return WhenAny(rpc_.CallUnary(address, method, std::move(request), timeout,
-                                std::move(may_have_reached_server)),
-                 MonitorServer(address, ping_timeout));
+  const bool is_bounded = timeout < kUnboundedCallTimeout;
+  return WhenAny(
+      rpc_.CallUnary(address, method, std::move(request), kUnboundedCallTimeout,
+                     std::move(may_have_reached_server)),
+      WhenAny(WaitForTimeout(address, timeout), MonitorServer(address, ping_timeout, is_bounded)));
+}
+
+Task<Result<Message>> MetaChannel::WaitForTimeout(Address address, Duration timeout) {
+  Clock& clock = runtime_.clock();
+  const TimePoint start = clock.Now();
+  for (TimePoint deadline = start + timeout;;) {
+    co_await clock.SleepUntil(deadline);
+    const ConnectionProgress progress = rpc_.GetProgress(address);
+    const TimePoint silence_deadline =
+        progress.last_receive_time + (kMaxSilentIntervalCount * heartbeat_interval_);
+    if (!IsLargeCluster() || !progress.is_connected || silence_deadline <= deadline) {
+      co_return MakeError(ErrorCode::kDeadlineExceeded, "{}: timed out after {:.3g} s", address,
+                          ToSeconds(deadline - start));
+    }
+    deadline = silence_deadline;
+  }
 }
 
 Task<MetaChannel::Identity> MetaChannel::IdentifyServer(size_t index,
@@ -292,26 +354,64 @@ Task<Status> MetaChannel::VerifyServer(size_t index, Duration timeout, Duration 
   co_return {};
 }
 
-Task<Result<Message>> MetaChannel::MonitorServer(Address address, Duration ping_timeout) {
-  std::optional<ClientCall> ping;
+Task<Status> MetaChannel::PingServer(Address address) {
+  const auto reply = DecodeReply<wire::PingReplyT>(co_await rpc_.CallUnary(
+      address, kControlPing.GetId(), {.header = Serialize(wire::EmptyT{})}, kUnboundedCallTimeout));
+  if (reply)
+    heartbeat_interval_ = std::min<Duration>(reply->interval_ms * 1ms, kMaxHeartbeatInterval);
+  co_return DiscardValue(reply);
+}
+
+Task<bool> MetaChannel::WaitForAlternative(Address address) {
+  Clock& clock = runtime_.clock();
+  const uint64_t received_bytes = rpc_.GetProgress(address).received_bytes;
+  bool has_answer = false;
+  Signal answered;
+  TaskGroup pings;
+  for (const Address& other : addresses_) {
+    if (other == address) continue;
+    pings.Spawn([&]() -> Task<> {
+      while (!co_await PingServer(other))
+        co_await clock.Sleep(std::max(kMinSilenceBeforePing, heartbeat_interval_));
+      has_answer = true;
+      answered.NotifyAll();
+    });
+  }
+  while (rpc_.GetProgress(address).received_bytes == received_bytes) {
+    if (has_answer) co_return true;
+    co_await WaitUntil(clock, clock.Now() + kCheckInterval, answered);
+  }
+  co_return false;
+}
+
+Task<Result<Message>> MetaChannel::MonitorServer(Address address, Duration ping_timeout,
+                                                 bool needs_alternative) {
+  TaskGroup ping;
+  bool has_pinged = false;
   uint64_t received_bytes = rpc_.GetProgress(address).received_bytes;
   Duration ping_delay = kMinSilenceBeforePing;
+  const auto scale_to_cluster = [this](Duration duration) {
+    return std::max(duration, heartbeat_interval_ / kPingsPerHeartbeatInterval);
+  };
   // Counted in checks rather than by the clock, so a pause of this process adds one interval only.
-  for (Duration silence{}; silence < ping_delay + ping_timeout;) {
+  for (Duration silence{};;) {
+    if (silence >= scale_to_cluster(ping_delay) + scale_to_cluster(ping_timeout)) {
+      if (!needs_alternative) break;
+      if (co_await WaitForAlternative(address)) break;
+    }
     co_await runtime_.clock().Sleep(kCheckInterval);
     const uint64_t previous_bytes =
         std::exchange(received_bytes, rpc_.GetProgress(address).received_bytes);
     silence = received_bytes == previous_bytes ? silence + kCheckInterval : 0s;
     // A failover repeats the work, so the timeout grows with the time that the call has run.
     if (silence == 0s) ping_timeout = std::min(ping_timeout + kCheckInterval, kMaxPingTimeout);
-    if (silence == 0s && std::exchange(ping, std::nullopt))
+    if (silence == 0s && std::exchange(has_pinged, false))
       ping_delay = std::min(2 * ping_delay, kMaxSilenceBeforePing);
-    if (silence == ping_delay) {
-      ping = rpc_.StartCall(address, kControlPing.GetId(), {.header = Serialize(wire::EmptyT{})});
-    }
+    if (silence >= scale_to_cluster(ping_delay) && !std::exchange(has_pinged, true))
+      ping.Spawn([this, address]() -> Task<> { std::ignore = co_await PingServer(address); });
   }
   co_return MakeError(ErrorCode::kUnavailable, "no reply to a ping for {} s",
-                      ToSeconds(ping_timeout));
+                      ToSeconds(scale_to_cluster(ping_timeout)));
 }
 
 Task<Result<Message>> MetaChannel::MonitorSource(size_t index, Message probe) {
@@ -319,16 +419,18 @@ Task<Result<Message>> MetaChannel::MonitorSource(size_t index, Message probe) {
   for (Duration interval = kMinProbeInterval;;
        interval = std::min(2 * interval, kMaxProbeInterval)) {
     co_await clock.Sleep(interval);
+    if (heartbeat_interval_ > interval) co_await clock.Sleep(heartbeat_interval_ - interval);
     probe.header = Serialize(wire::EmptyT{});
-    const auto probe_server = [&](size_t offset, Duration timeout) {
+    const auto probe_server = [&](size_t offset, Duration probe_timeout) {
       return rpc_.CallUnary(addresses_[(index + offset) % addresses_.size()], kProbeSource.GetId(),
-                            probe, timeout);
+                            probe, probe_timeout);
     };
-    if (co_await probe_server(0, kInitialPingTimeout)) continue;
+    const Duration timeout = std::max(kInitialPingTimeout, heartbeat_interval_);
+    if (co_await probe_server(0, timeout)) continue;
     // The second probe of this server excludes a source that has only just resumed.
     for (size_t offset = 1; offset < addresses_.size(); ++offset) {
-      if (!co_await probe_server(offset, kInitialPingTimeout / 2)) continue;
-      if (co_await probe_server(0, kInitialPingTimeout)) break;
+      if (!co_await probe_server(offset, timeout / 2)) continue;
+      if (co_await probe_server(0, timeout)) break;
       co_return MakeError(ErrorCode::kUnavailable, "the source answers only other metadata nodes");
     }
   }

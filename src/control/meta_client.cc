@@ -13,12 +13,14 @@
 #include "control/lost_pin_monitor.h"
 #include "control/member_cache.h"
 #include "control/pin_session.h"
+#include "control/snapshot_protocol.h"
 
 namespace tidepool {
 namespace {
 
 constexpr Duration kAbandonReportInterval = 2s;
 constexpr Duration kShareRetryInterval = 250ms;
+constexpr Duration kNodeQueryTimeout = 2s;
 constexpr Duration kSessionEndTimeout = 500ms;
 // No dataset reaches this version number.
 constexpr uint64_t kUnreachableNumber = UINT64_MAX;
@@ -118,15 +120,26 @@ Task<Result<wire::VersionListT>> ReadDatasetCounters(MetaChannel& service, std::
   co_return IsFinal(list) ? list.value_or(wire::VersionListT{}) : list;
 }
 
-Task<Result<wire::PinListT>> ListAllPins(MetaChannel& service, std::string dataset) {
+Task<Result<wire::PinListT>> ListAllPins(MetaChannel& service, std::string dataset,
+                                         bool omits_stale = false) {
   wire::PinListT list;
-  for (wire::PinQueryT query{.dataset = std::move(dataset), .is_paginated = true};;) {
+  wire::PinQueryT query{
+      .dataset = std::move(dataset), .is_paginated = true, .omits_stale = omits_stale};
+  while (true) {
     Result<wire::PinListT> page = co_await service.Call(kListPins, query);
     if (!page) co_return page;
     list.pins.append_range(page->pins | std::views::as_rvalue);
-    if (page->cursor.empty()) co_return list;
+    if (page->cursor.empty()) break;
     query.cursor = std::move(page->cursor);
   }
+  // After a failover to another release, the listing restarts.
+  const auto get_sort_key = [](const wire::PinT& pin) {
+    return std::tuple(std::string_view(pin.dataset), pin.id.empty(), std::string_view(pin.name),
+                      std::string_view(pin.id));
+  };
+  std::ranges::sort(list.pins, {}, get_sort_key);
+  list.pins.erase(std::ranges::unique(list.pins, {}, get_sort_key).begin(), list.pins.end());
+  co_return list;
 }
 
 // Fails unless `node` is in the cluster of `service`, which the requests to `node` then name. If
@@ -152,6 +165,42 @@ Task<Status> VerifyNodeCluster(MetaChannel& node, MetaChannel& service,
   }
   node.set_cluster_id(identity->cluster_id);
   co_return CheckNodeCluster(options.node, identity->cluster_id, service.cluster_id());
+}
+
+// Limits a `call` of the node to `timeout`, after which the caller uses the service directly. In a
+// large cluster, that would add a connection and a member list for each rank to the load of a slow
+// service, so only the node ends the call.
+template <typename T>
+Task<Result<T>> LimitNodeCall(Clock& clock, Duration timeout, Task<Result<T>> call,
+                              MetaChannel& node) {
+  const auto wait_for_timeout = [&]() -> Task<Result<T>> {
+    co_await clock.Sleep(timeout);
+    Event never_set;
+    MemberCache members;
+    auto update = co_await WithTimeout(clock, kNodeQueryTimeout,
+                                       node.Call(kGetMembers, members.MakeRequest()));
+    if (update) members.ApplyUpdate(*std::move(update));
+    if (ComputeHeartbeatInterval(members.list()->members.size()) > kHeartbeatInterval)
+      co_await never_set.Wait();
+    co_return MakeError(ErrorCode::kDeadlineExceeded, "timed out after {:.3g} s",
+                        ToSeconds(timeout));
+  };
+  co_return co_await WhenAny(std::move(call), wait_for_timeout());
+}
+
+// The service repeats any error of `node` that is not the node's own. `node` may be null.
+template <typename Request, typename Reply>
+Task<Result<Reply>> CallThroughNode(MetaChannel* node, MetaChannel& service,
+                                    const MetaClientOptions& options,
+                                    ControlMethod<Request, Reply> method, Request request) {
+  if (node != nullptr) {
+    const Status status = co_await VerifyNodeCluster(*node, service, options);
+    if (!status && IsFinal(status)) co_return std::unexpected(status.error());
+    if (status) {
+      if (Result<Reply> reply = co_await node->Call(method, request)) co_return reply;
+    }
+  }
+  co_return co_await service.Call(method, std::move(request));
 }
 
 }  // namespace
@@ -279,18 +328,11 @@ Task<Result<wire::PinT>> MetaClient::FindOrCreatePin(wire::NamedPinRequestT requ
   while (true) {
     Result<wire::PinListT> reply;
     if (use_node) {
-      reply = co_await WithTimeout(runtime_.clock(), options_.retry_timeout,
-                                   node_->Call(kCreateNamedPin, request));
+      reply = co_await LimitNodeCall(runtime_.clock(), options_.retry_timeout,
+                                     node_->Call(kCreateNamedPin, request), *node_);
     }
     use_node = use_node && IsFinal(reply);
     if (!use_node) reply = co_await service_->Call(kCreateNamedPin, request);
-    if (!reply && !request.draft.empty() &&
-        reply.error().message.ends_with(std::to_string(kUnreachableNumber))) {
-      co_return MakeError(ErrorCode::kConflict,
-                          "cannot pin the draft name {:?}: upgrade the metadata nodes and the "
-                          "host's node before this client",
-                          request.draft);
-    }
     if (!reply) co_return std::unexpected(reply.error());
     if (!reply->pins.empty()) co_return std::move(reply->pins.front());
     request.release_count = reply->release_count;
@@ -299,8 +341,8 @@ Task<Result<wire::PinT>> MetaClient::FindOrCreatePin(wire::NamedPinRequestT requ
 
 Task<Result<ReadPlan>> MetaClient::OpenExisting(const wire::PinGroupT& request, bool& use_node) {
   if (use_node) {
-    Result<ReadPlan> plan =
-        co_await WithTimeout(runtime_.clock(), options_.retry_timeout, OpenThroughNode(request));
+    Result<ReadPlan> plan = co_await LimitNodeCall(runtime_.clock(), options_.retry_timeout,
+                                                   OpenThroughNode(request), *node_);
     if (IsFinal(plan)) co_return plan;
     use_node = false;
   }
@@ -443,6 +485,28 @@ Task<Status> MetaClient::RefreshMembers(MetaChannel& channel) {
   co_return {};
 }
 
+Task<Result<wire::SnapshotJobT>> MetaClient::JoinSnapshotJob(wire::JoinJobRequestT request) {
+  return CallThroughNode(node_.get(), *service_, options_, kJoinSnapshotJob, std::move(request));
+}
+
+Task<Result<wire::PartLocationsT>> MetaClient::LocateParts(wire::LocatePartsRequestT request) {
+  return CallThroughNode(node_.get(), *service_, options_, kLocateParts, std::move(request));
+}
+
+Task<Result<std::vector<SnapshotInfo>>> MetaClient::ListSnapshots() {
+  const auto list = co_await service_->Call(kListSnapshots, {});
+  if (!list) co_return std::unexpected(list.error());
+  co_return DecodeAll(list->snapshots, [](const wire::SnapshotSummaryT& snapshot) {
+    return SnapshotInfo{.dataset = snapshot.dataset,
+                        .name = snapshot.name,
+                        .rank_count = snapshot.rank_count,
+                        .total_bytes = snapshot.total_bytes,
+                        .age = snapshot.age_ms * 1ms,
+                        .copy_count = snapshot.copy_count,
+                        .live_copy_count = snapshot.live_copy_count};
+  });
+}
+
 Task<Result<MemberListPtr>> MetaClient::GetMembers() {
   if (node_) {
     const Status status = co_await RefreshMembers(*node_);
@@ -518,13 +582,20 @@ Task<Result<std::vector<PinInfo>>> MetaClient::ListPins(std::string dataset) {
   Result<wire::PinListT> list = co_await ListAllPins(*service_, dataset);
   if (!list) co_return std::unexpected(list.error());
   // Each metadata node times heartbeats by itself, and ReleaseHost() requires that all agree.
-  for (const Address& address : options_.metadata) {
-    if (std::ranges::none_of(list->pins, &wire::PinT::is_stale)) break;
+  const auto has_stale_pin = [&] { return std::ranges::any_of(list->pins, &wire::PinT::is_stale); };
+  TaskGroup listings;
+  const auto mark_live_pins = [&](Address address) -> Task<> {
     MetaChannel channel = MakeServerChannel(address);
-    const Result<wire::PinListT> reply = co_await WithTimeout(
-        runtime_.clock(), options_.retry_timeout, ListAllPins(channel, dataset));
+    const Result<wire::PinListT> reply =
+        co_await WithTimeout(runtime_.clock(), options_.retry_timeout,
+                             ListAllPins(channel, dataset, /*omits_stale=*/true));
     if (reply) MarkLivePins(*reply, *list);
+    if (!has_stale_pin()) listings.CancelAll();
+  };
+  if (has_stale_pin()) {
+    for (const Address& address : options_.metadata) listings.Spawn(mark_live_pins(address));
   }
+  co_await listings.Join();
   co_return DecodeAll(list->pins, DecodePin);
 }
 
@@ -580,13 +651,13 @@ Task<Result<wire::DraftProgressT>> MetaClient::ExchangeDraftProgress(size_t serv
   co_return co_await channel.Call(kExchangeDraftProgress, std::move(request));
 }
 
-Task<Status> MetaClient::ReportDraftProgress(std::string attempt, TimePoint time) {
+Task<> MetaClient::ReportDraftProgress(std::string attempt, TimePoint time, Duration tolerance) {
   const size_t first_index = runtime_.random()() / 2;
-  for (size_t offset = 0;; ++offset) {
-    const Status status = DiscardValue(co_await ExchangeDraftProgress(
-        first_index + offset,
-        {.attempt = attempt, .age_us = (runtime_.clock().Now() - time) / 1us}));
-    if (status || offset + 1 == options_.metadata.size()) co_return status;
+  for (size_t offset = 0; offset < options_.metadata.size(); ++offset) {
+    const Duration age = runtime_.clock().Now() - time;
+    const auto reply = co_await ExchangeDraftProgress(first_index + offset,
+                                                      {.attempt = attempt, .age_us = age / 1us});
+    if (reply && reply->age_us && DecodeProgressAge(*reply->age_us) <= age + tolerance) break;
   }
 }
 
@@ -621,6 +692,12 @@ Task<Result<std::vector<OpenDraftInfo>>> MetaClient::ListDrafts(std::string data
                       .created_at = DecodeTimestamp(draft.created_at_ms)});
   }
   co_return drafts;
+}
+
+Task<Result<uint64_t>> MetaClient::FindUnpublishedAttempt(std::string dataset) {
+  const auto list =
+      co_await service_->Call(kListVersions, {.dataset = dataset, .lists_open_drafts = true});
+  co_return list.transform([](const auto& reply) { return reply.unpublished_attempt; });
 }
 
 Task<Result<std::vector<DatasetInfo>>> MetaClient::ListDatasets() {

@@ -17,6 +17,12 @@
 #include "tidepool/dataset_path.h"
 
 namespace tidepool {
+namespace wire {
+struct JoinJobRequestT;
+struct LocatePartsRequestT;
+struct PartLocationsT;
+struct SnapshotJobT;
+}  // namespace wire
 
 class LostPinMonitor;
 class MemberCache;
@@ -113,8 +119,9 @@ class MetaClient {
   Task<Status> FinishWriter(std::string dataset, std::string attempt, std::string writer,
                             std::string fragment, std::vector<std::string> unchanged_patterns = {},
                             WriterSummary summary = {});
-  // Tells one metadata node that a writer of `attempt` has made progress at `time`.
-  Task<Status> ReportDraftProgress(std::string attempt, TimePoint time);
+  // Tells the metadata nodes in turn that a writer of `attempt` has made progress at `time`, until
+  // one already knew of progress at most `tolerance` earlier. Other writers then inform the rest.
+  Task<> ReportDraftProgress(std::string attempt, TimePoint time, Duration tolerance);
   // Asks the metadata nodes in turn until one knows of progress of `attempt` after `time`. Returns
   // the latest time in their replies, or TimePoint::min().
   Task<TimePoint> FindDraftProgressAfter(std::string attempt, TimePoint time);
@@ -124,6 +131,12 @@ class MetaClient {
                                    std::vector<std::string> writers, CommitOptions options = {});
   Task<Status> AbortDraft(std::string dataset, std::string attempt);
   Task<Result<std::vector<OpenDraftInfo>>> ListDrafts(std::string dataset);
+  Task<Result<uint64_t>> FindUnpublishedAttempt(std::string dataset);
+
+  // Both go through the host's node while it answers. See snapshot_protocol.h.
+  Task<Result<wire::SnapshotJobT>> JoinSnapshotJob(wire::JoinJobRequestT request);
+  Task<Result<wire::PartLocationsT>> LocateParts(wire::LocatePartsRequestT request);
+  Task<Result<std::vector<SnapshotInfo>>> ListSnapshots();
 
   Task<Result<std::vector<DatasetInfo>>> ListDatasets();
   // Returns the visible versions, oldest first.

@@ -20,11 +20,12 @@ Duration ComputeHeartbeatInterval(size_t member_count) {
                               kHeartbeatInterval, kMaxHeartbeatInterval);
 }
 
-void RegisterControlPing(RpcServer& server) {
+void RegisterControlPing(RpcServer& server, std::function<Duration()> get_heartbeat_interval) {
   RegisterControlMethod(
       server, kControlPing,
-      [](wire::EmptyT request, const PeerIdentity&) -> Task<Result<wire::EmptyT>> {
-        co_return request;
+      [get_interval = std::move(get_heartbeat_interval)](
+          wire::EmptyT, const PeerIdentity&) -> Task<Result<wire::PingReplyT>> {
+        co_return wire::PingReplyT{.interval_ms = static_cast<uint32_t>(get_interval() / 1ms)};
       });
 }
 

@@ -25,11 +25,9 @@ inline constexpr size_t kMaxActivitySize = 4096;
 inline constexpr size_t kMaxPinsPerRequest = 32;
 inline constexpr size_t kMaxAbandonedOpenCount = 1024;
 
-// Ends the message of a kUnavailable error that lasts until an operator acts. The code stays
-// retryable, because an earlier attempt of the same call may have taken effect.
-inline constexpr std::string_view kRecoveryInstruction = "; run `tidepool recover`";
-
 inline constexpr RoleSet kPublisherRoles = {Role::kPublisher, Role::kAdmin};
+// A node uploads the snapshots of its ranks.
+inline constexpr RoleSet kWriterRoles = {Role::kPublisher, Role::kAdmin, Role::kNode};
 inline constexpr RoleSet kAdminRoles = {Role::kAdmin};
 inline constexpr RoleSet kNodeRoles = {Role::kNode};
 
@@ -48,7 +46,7 @@ struct ControlMethod {
 };
 
 // Served by both the metadata service and the host agent.
-inline constexpr ControlMethod<wire::EmptyT, wire::EmptyT> kControlPing{0};
+inline constexpr ControlMethod<wire::EmptyT, wire::PingReplyT> kControlPing{0};
 inline constexpr ControlMethod<wire::MemberRequestT, wire::MemberUpdateT> kGetMembers{1};
 inline constexpr ControlMethod<wire::ReleaseRequestT, wire::EmptyT> kReleaseProcessPins{2};
 // The reply lists no pin if the request must be repeated with the reply's `release_count`.
@@ -84,12 +82,11 @@ inline constexpr ControlMethod<wire::DescribeRequestT, wire::ClusterDescriptionT
 // Succeeds once every source endpoint has answered the metadata node.
 inline constexpr ControlMethod<wire::EmptyT, wire::EmptyT> kProbeSource{60};
 inline constexpr ControlMethod<wire::DraftRequestT, wire::DraftT> kBeginDraft{13, kPublisherRoles};
-inline constexpr ControlMethod<wire::AttemptRequestT, wire::DraftT> kJoinDraft{14, kPublisherRoles};
-inline constexpr ControlMethod<wire::WriterRequestT, wire::EmptyT> kFinishWriter{15,
-                                                                                 kPublisherRoles};
+inline constexpr ControlMethod<wire::AttemptRequestT, wire::DraftT> kJoinDraft{14, kWriterRoles};
+inline constexpr ControlMethod<wire::WriterRequestT, wire::EmptyT> kFinishWriter{15, kWriterRoles};
 // Uses neither the catalog nor the source. kFinishWriter also counts as progress.
 inline constexpr ControlMethod<wire::DraftProgressT, wire::DraftProgressT> kExchangeDraftProgress{
-    70, kPublisherRoles};
+    70, kWriterRoles};
 inline constexpr ControlMethod<wire::CommitRequestT, wire::VersionT> kCommitDraft{
     16, kPublisherRoles, CallDuration::kUnbounded};
 // How a client of 3cccc37 commits with options. It omits `is_partial` if that is false.
@@ -152,10 +149,10 @@ void RegisterControlMethod(RpcServer& server, ControlMethod<Request, Reply> meth
 }
 
 // Grows with `member_count`, so that a metadata node receives about 2,048 heartbeats a second at
-// most. See journal/large-member-lists.md.
+// most. See journal/design/large-member-lists.md.
 Duration ComputeHeartbeatInterval(size_t member_count);
 
-void RegisterControlPing(RpcServer& server);
+void RegisterControlPing(RpcServer& server, std::function<Duration()> get_heartbeat_interval);
 
 template <typename Reply>
 Result<Reply> DecodeReply(const Result<Message>& reply) {
@@ -168,6 +165,10 @@ template <typename Object>
 std::string SerializeToString(const Object& object) {
   return std::string(AsString(Serialize(object).span()));
 }
+
+// As DraftProgress::attempt of a query, it stands for the uploads of every attempt. An earlier
+// release knows no progress of it.
+inline constexpr std::string_view kAnyAttempt = "00000000000000000000000000000000";
 
 // Converts DraftProgress::age_us, and bounds the arithmetic on it.
 inline Duration DecodeProgressAge(uint64_t age_us) {

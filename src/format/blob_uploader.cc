@@ -24,13 +24,20 @@ std::string BlobUploader::GenerateName() {
   return prefix_ + std::to_string(std::uniform_int_distribution<uint64_t>()(device));
 }
 
-void BlobUploader::StartUpload(std::string name, Buffer bytes, ChunkKind kind) {
-  pending_bytes_ += bytes.size();
+void BlobUploader::StartUpload(Blob blob) {
+  pending_bytes_ += blob.GetSize();
   pending_indexes_.insert(started_count_);
-  uploads_.Spawn(UploadBlob({.name = std::move(name),
-                             .bytes = std::move(bytes),
-                             .kind = kind,
-                             .index = started_count_++}));
+  uploads_.Spawn(UploadBlob(started_count_++, std::move(blob)));
+}
+
+UploadReservation BlobUploader::Reserve(size_t size) {
+  pending_bytes_ += size;
+  return {this, {size}};
+}
+
+void ReservationReleaser::operator()(BlobUploader* uploader) const {
+  uploader->pending_bytes_ -= size;
+  uploader->upload_ended_.NotifyAll();
 }
 
 PageReference BlobUploader::AddPage(ByteView page) {
@@ -63,7 +70,8 @@ Task<Status> BlobUploader::Flush() {
 
 Task<Status> BlobUploader::WaitForUploads(std::function<bool()> is_finished) {
   while (!is_finished()) {
-    for (Blob& blob : std::exchange(failed_blobs_, {})) uploads_.Spawn(UploadBlob(std::move(blob)));
+    for (auto& [index, blob] : std::exchange(failed_blobs_, {}))
+      uploads_.Spawn(UploadBlob(index, std::move(blob)));
     co_await upload_ended_.Wait();
     if (!failed_blobs_.empty()) co_return last_failure_;
   }
@@ -72,17 +80,17 @@ Task<Status> BlobUploader::WaitForUploads(std::function<bool()> is_finished) {
 
 void BlobUploader::UploadPages() {
   if (page_blob_.empty()) return;
-  StartUpload(page_blob_name_, Buffer::FromString(std::exchange(page_blob_, {})),
-              ChunkKind::kMetadata);
+  StartUpload(
+      {.name = page_blob_name_, .buffers = {Buffer::FromString(std::exchange(page_blob_, {}))}});
 }
 
-Task<> BlobUploader::UploadBlob(Blob blob) {
-  if (const Status status = co_await sink_(blob.name, blob.bytes, blob.kind)) {
-    pending_bytes_ -= blob.bytes.size();
-    pending_indexes_.erase(blob.index);
+Task<> BlobUploader::UploadBlob(uint64_t index, Blob blob) {
+  if (const Status status = co_await sink_(blob)) {
+    pending_bytes_ -= blob.GetSize();
+    pending_indexes_.erase(index);
   } else {
     last_failure_ = AddContext(status.error(), std::format("cannot store blob '{}'", blob.name));
-    failed_blobs_.push_back(std::move(blob));
+    failed_blobs_.emplace_back(index, std::move(blob));
   }
   upload_ended_.NotifyAll();
 }

@@ -9,7 +9,7 @@ namespace {
 
 TEST(BlobUploaderTest, FlushDoesNotWaitForLaterUploads) {
   Simulator simulator(1);
-  const auto store_blob = [&](std::string, Buffer, ChunkKind) -> Task<Status> {
+  const auto store_blob = [&](Blob) -> Task<Status> {
     co_await simulator.clock().Sleep(2s);
     co_return {};
   };
@@ -17,7 +17,7 @@ TEST(BlobUploaderTest, FlushDoesNotWaitForLaterUploads) {
   TaskGroup tasks;
   tasks.Spawn([&]() -> Task<> {
     while (true) {
-      uploader.StartUpload("blob", Buffer::FromString("bytes"), ChunkKind::kData);
+      uploader.StartUpload({.name = "blob", .buffers = {Buffer::FromString("bytes")}});
       co_await simulator.clock().Sleep(1s);
     }
   });

@@ -101,6 +101,10 @@ struct Chunk {
 
   [[nodiscard]] uint32_t block_count() const { return static_cast<uint32_t>(checksums.size()); }
   [[nodiscard]] BlockRange all_blocks() const { return {0, block_count()}; }
+  // Returns whether the bytes [begin, end) lie inside the chunk and `sectors`.
+  [[nodiscard]] bool HasBytes(uint64_t begin, uint64_t end) const {
+    return begin >= sectors.begin && end <= std::min(length, sectors.end);
+  }
   // Returns the blocks that overlap `sectors`.
   [[nodiscard]] BlockRange GetNeededBlocks() const {
     return {sectors.begin / kBlockSize,

@@ -6,6 +6,7 @@
 
 #include "format/leaf_encoder.h"
 #include "format/manifest_cursor.h"
+#include "format/path_prefetcher.h"
 
 namespace tidepool {
 namespace {
@@ -21,7 +22,7 @@ Task<Result<ManifestTotals>> SumMatches(ManifestCursor& cursor, std::string_view
     return is_key ? key == pattern : key.starts_with(pattern);
   };
   ManifestTotals totals;
-  Status status = co_await cursor.Seek(pattern);
+  Status status = co_await cursor.SkipKeysBelow(pattern);
   while (status && !cursor.IsAtEnd() && is_match(cursor.GetKey())) {
     if (cursor.leaf()) {
       totals.AddExtent(cursor.GetKey(), cursor.GetExtent());
@@ -39,7 +40,7 @@ Task<Result<ManifestTotals>> SumMatches(ManifestCursor& cursor, std::string_view
 class CommitValidator {
  public:
   CommitValidator(PageLoader loader, const CommitInputs& inputs)
-      : load_page_(std::move(loader)), inputs_(inputs) {}
+      : prefetcher_(std::move(loader)), inputs_(inputs) {}
 
   Task<Status> Validate() {
     Status status = ParseRoot(inputs_.expected, expected_);
@@ -77,13 +78,18 @@ class CommitValidator {
 
   // Visits the keys of all fragments in ascending order, so that it reads each page once.
   Task<Status> CheckFragments() {
+    const bool checks_expected = inputs_.is_rebased && inputs_.expected != inputs_.newest;
+    if (checks_expected) prefetcher_.AddManifest(expected_);
+    prefetcher_.AddManifest(parent_);
+    prefetcher_.AddManifest(merged_, /*includes_directories=*/true);
     std::deque<ManifestCursor> cursors;
     std::multimap<std::string, ManifestCursor*> heads;
     for (const WriterFragment& fragment : inputs_.fragments) {
       ManifestPagePtr root;
       if (Status status = ParseRoot(fragment.root, root); !status) co_return status;
-      ManifestCursor& cursor =
-          cursors.emplace_back(load_page_, root, 1 + (kReadAhead / inputs_.fragments.size()));
+      prefetcher_.AddFragmentPage(root);
+      ManifestCursor& cursor = cursors.emplace_back(prefetcher_.fragment_loader(), root,
+                                                    1 + (kReadAhead / inputs_.fragments.size()));
       if (cursor.PeekPage() != nullptr) cursor.PrefetchPage();
       if (!cursor.IsAtEnd()) heads.emplace(cursor.GetKey(), &cursor);
     }
@@ -93,6 +99,7 @@ class CommitValidator {
     for (std::string pattern; !heads.empty();) {
       auto head = heads.extract(heads.begin());
       const std::string key = std::move(head.key());
+      prefetcher_.AdvanceTo(key);
       const bool is_repeated = pattern == key + kKeyTerminator;  // Two writers may remove one key.
       pattern = key + kKeyTerminator;
       const Result<ManifestTotals> change = co_await SumMatches(*head.mapped(), pattern);
@@ -107,8 +114,7 @@ class CommitValidator {
       if (replaced->object_count > 0 && !inputs_.allows_overwrite)
         co_return MakeError(ErrorCode::kAlreadyExists, "key {:?} already exists", key);
       Status status;
-      if (inputs_.is_rebased && inputs_.expected != inputs_.newest)
-        status = co_await CheckUnchanged(expected, replaced, pattern);
+      if (checks_expected) status = co_await CheckUnchanged(expected, replaced, pattern);
       if (status && change->object_count > replaced->object_count)
         status = co_await CheckPathIsFree(merged, key);
       if (!status) co_return status;
@@ -118,7 +124,7 @@ class CommitValidator {
 
   // `key` must exceed that of the previous call.
   Task<Status> CheckPathIsFree(ManifestCursor& merged, const std::string& key) {
-    Status status = co_await merged.Seek(key + kKeyTerminator);
+    Status status = co_await merged.SkipKeysBelow(key + kKeyTerminator);
     if (status && !merged.IsAtEnd() && merged.GetKey().starts_with(key))
       status = co_await CheckAbsent(key + '/', key);
     for (size_t slash = key.find('/'); status && slash != std::string::npos;
@@ -145,13 +151,13 @@ class CommitValidator {
   Task<Result<ManifestPagePtr>> LoadCachedPage(PageReference reference) {
     if (const auto found = pages_.find(reference.digest); found != pages_.end())
       co_return found->second;
-    Result<ManifestPagePtr> page = co_await load_page_(reference);
+    Result<ManifestPagePtr> page = co_await prefetcher_.manifest_loader()(reference);
     if (pages_.size() >= kMaxCachedPageCount) pages_.clear();
     if (page) pages_.emplace(reference.digest, *page);
     co_return page;
   }
 
-  PageLoader load_page_;
+  PathPrefetcher prefetcher_;
   PageLoader loader_ = std::bind_front(&CommitValidator::LoadCachedPage, this);
   const CommitInputs& inputs_;
   std::map<Sha256Digest, ManifestPagePtr> pages_;

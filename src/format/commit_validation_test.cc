@@ -97,5 +97,30 @@ TEST_F(CommitValidationTest, PrefixReadsOnlyThePagesAtItsEnds) {
   EXPECT_EQ(GetErrorCode(simulator.Run(ValidateCommit(loader, inputs))), ErrorCode::kConflict);
 }
 
+TEST_F(CommitValidationTest, ScatteredKeysAreMergedAndValidatedInFewRoundTrips) {
+  // The long keys make a manifest of several levels. Each is in a directory of its own.
+  const auto format_key = [](size_t index) { return std::format("{:06}/{:0900}", index, 0); };
+  Changes objects;
+  for (size_t index = 0; index < 100'000; ++index) objects.emplace_back(format_key(2 * index), "");
+  const ManifestRoot base = WriteFragment(objects);
+  for (const size_t writer_count : {1, 16}) {
+    std::vector<Changes> changes(writer_count);
+    for (size_t index = 0; index < 1000; ++index)
+      changes[index % writer_count].emplace_back(format_key((200 * index) + 1), "new");
+    CommitInputs inputs{.expected = base, .newest = base, .parent = base, .is_rebased = true};
+    for (const Changes& writer_changes : changes)
+      inputs.fragments.push_back({.root = WriteFragment(writer_changes)});
+
+    const TimePoint start_time = simulator.clock().Now();
+    read_count = 0;
+    const MergedManifest merged = Merge(inputs.fragments, base).value();
+    EXPECT_EQ(merged.totals.object_count, 101'000);
+    inputs.merged = merged.root;
+    EXPECT_TRUE(simulator.Run(ValidateCommit(loader, inputs)));
+    EXPECT_LT((simulator.clock().Now() - start_time) / kRoundTrip, 150) << writer_count;
+    EXPECT_LT(read_count, 4500) << writer_count;
+  }
+}
+
 }  // namespace
 }  // namespace tidepool

@@ -122,41 +122,4 @@ void FragmentWriter::SpillRun() {
   run_size_ = 0;
 }
 
-ObjectBuilder::ObjectBuilder(FragmentWriter& fragment, std::string key)
-    : fragment_(fragment), object_{.key = std::move(key)} {}
-
-void ObjectBuilder::Append(ByteView bytes) {
-  object_.size += bytes.size();
-  if (object_.size <= kMaxPackedObjectSize) {
-    packable_bytes_ += AsString(bytes);
-    return;
-  }
-  AppendToSegments(AsBytes(std::exchange(packable_bytes_, {})));
-  AppendToSegments(bytes);
-}
-
-void ObjectBuilder::Finish() {
-  if (segment_) {
-    segment_->Seal();
-    object_.checksum = hasher_.GetChecksum();
-  } else {
-    object_ = fragment_.PackObject(std::move(object_.key), AsBytes(packable_bytes_));
-  }
-  fragment_.AddStoredObject(object_);
-}
-
-void ObjectBuilder::AppendToSegments(ByteView bytes) {
-  while (!bytes.empty()) {
-    if (!segment_ || segment_->free_size() == 0) {
-      if (segment_) segment_->Seal();
-      segment_.emplace(fragment_.uploader());
-      object_.segments.push_back(segment_->segment());
-    }
-    const ByteView piece = bytes.first(std::min<size_t>(segment_->free_size(), bytes.size()));
-    segment_->Append(piece);
-    hasher_.Append(piece);
-    bytes = bytes.subspan(piece.size());
-  }
-}
-
 }  // namespace tidepool

@@ -6,7 +6,6 @@
 
 #include "format/blob_uploader.h"
 #include "format/manifest_page.h"
-#include "format/object_hasher.h"
 #include "format/segment_writer.h"
 
 namespace tidepool {
@@ -66,27 +65,6 @@ class FragmentWriter {
   std::vector<StoredObject> run_;
   size_t run_size_ = 0;
   std::vector<ManifestRoot> spilled_runs_;
-};
-
-// Streams one object of unknown size into a fragment, which it joins only in Finish().
-class ObjectBuilder {
- public:
-  ObjectBuilder(FragmentWriter& fragment, std::string key);
-
-  void Append(ByteView bytes);
-  void Finish();
-
-  // Valid after Finish().
-  [[nodiscard]] const StoredObject& object() const { return object_; }
-
- private:
-  void AppendToSegments(ByteView bytes);
-
-  FragmentWriter& fragment_;
-  StoredObject object_;
-  std::string packable_bytes_;  // The content, while it is small enough to be packed.
-  std::optional<SegmentWriter> segment_;
-  ObjectHasher hasher_;
 };
 
 }  // namespace tidepool

@@ -6,21 +6,17 @@
 #include "tidepool/dataset_path.h"
 
 namespace tidepool {
-namespace {
 
-bool IsUtf8(std::string_view text) try {
-  return !nlohmann::json(text).dump().empty();
-} catch (const nlohmann::json::type_error&) {
-  return false;
+std::string ReplaceInvalidUtf8(std::string_view text) {
+  using nlohmann::json;
+  return json::parse(json(text).dump(-1, ' ', false, json::error_handler_t::replace));
 }
-
-}  // namespace
 
 Status ValidateLabel(std::string_view kind, std::string_view label) {
   constexpr size_t kMaxLabelLength = 255;
   const auto is_control = [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; };
   if (label.empty() || label.size() > kMaxLabelLength || std::ranges::any_of(label, is_control) ||
-      !IsUtf8(label)) {
+      ReplaceInvalidUtf8(label) != label) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "{} {:?} must be 1 to {} bytes of UTF-8 without control characters", kind,
                      label.substr(0, kMaxLabelLength), kMaxLabelLength);

@@ -19,6 +19,8 @@ class LeafEncoder::Page {
     summary_.last_key = key;
     summary_.last_offset = extent.object_offset;
     summary_.totals.AddExtent(key, extent);
+    if (extent.object_offset == 0 && !extent.is_removal)
+      statistics_.AddObject(key, extent.object_size);
     keys_.push_back(builder_.CreateString(key));
     const bool is_linked = extent.link.table != nullptr;
     extents_.emplace_back(extent.object_size, extent.object_checksum, extent.object_offset,
@@ -38,8 +40,10 @@ class LeafEncoder::Page {
       compressed = CompressPage(page);
       page = compressed.span();
     }
-    output.leaves.push_back({.summary = std::exchange(summary_, {}),
-                             .reference = PageReference::FromBytes({}, output.bytes.size(), page)});
+    output.leaves.push_back(
+        {.summary = std::exchange(summary_, {}),
+         .reference = PageReference::FromBytes({}, output.bytes.size(), page),
+         .statistics = statistics_.Finish(ObjectStatistics::kMaxHistogramSize)});
     output.bytes += AsString(page);
     builder_.Clear();
     keys_.clear();
@@ -80,6 +84,7 @@ class LeafEncoder::Page {
   std::vector<flatbuffers::Offset<wire::PageReference>> tables_;
   boost::unordered_flat_map<Hash128, uint16_t, std::hash<Hash128>> table_numbers_;
   PageSummary summary_;
+  ObjectStatisticsBuilder statistics_;
   uint32_t format_version_ = kPlainManifestFormatVersion;
 };
 

@@ -8,12 +8,15 @@
 namespace tidepool {
 namespace {
 
+// Above the leaves, only a histogram of few sizes is kept, so that pages have many children.
+constexpr size_t kMaxIndexHistogramSize = 128;
+
 size_t EstimateIndexSize(std::span<const ChildPage> children) {
   constexpr size_t kFixedChildSize = 180;
   size_t size = 0;
   for (const ChildPage& child : children) {
     size += kFixedChildSize + child.summary.first_key.size() + child.summary.last_key.size() +
-            child.reference.blob.size();
+            child.reference.blob.size() + (child.statistics ? child.statistics->EstimateSize() : 0);
   }
   return size;
 }
@@ -50,7 +53,10 @@ ManifestRoot ManifestBuilder::Finish() {
   // This ends because an index with one child always fits in a root.
   for (size_t height = 0;; ++height) {
     if (height + 1 == levels_.size()) {
-      const Buffer page = EncodeIndex(levels_[height]);
+      // Statistics would displace children from the root, which adds a level to every lookup.
+      std::vector<ChildPage> children = levels_[height];
+      for (ChildPage& child : children) child.statistics.reset();
+      const Buffer page = EncodeIndex(children);
       if (page.size() <= kMaxManifestRootSize) return ManifestRoot(AsString(page.span()));
     }
     FlushLevel(height);
@@ -71,8 +77,11 @@ void ManifestBuilder::StoreLeaves() {
 void ManifestBuilder::FlushLevel(size_t height) {
   const std::vector<ChildPage> children = std::exchange(levels_[height], {});
   if (children.empty()) return;
+  ObjectStatisticsBuilder statistics;
+  for (const ChildPage& child : children) statistics.AddSubtree(child.statistics);
   AddChild({.summary = SummarizeChildren(children),
-            .reference = uploader_.AddPage(EncodeIndex(children).span())});
+            .reference = uploader_.AddPage(EncodeIndex(children).span()),
+            .statistics = statistics.Finish(kMaxIndexHistogramSize)});
 }
 
 void ManifestBuilder::AddChild(ChildPage child) {

@@ -23,7 +23,10 @@ const ChildPage* ManifestCursor::PeekPage() const {
 }
 
 void ManifestCursor::SkipPage() {
-  read_ahead_by_height_[pending_.back().child->summary.height] /= 2;
+  const uint32_t height = pending_.back().child->summary.height;
+  size_t& read_ahead = read_ahead_by_height_[height];
+  if (height == 0 && read_ahead == 1) is_after_isolated_leaf_ = true;
+  read_ahead /= 2;
   pending_.pop_back();
 }
 
@@ -33,7 +36,11 @@ Task<Status> ManifestCursor::EnterPage() {
   PendingPage& next = pending_.back();
   size_t& read_ahead = read_ahead_by_height_[next.child->summary.height];
   read_ahead = std::min((2 * read_ahead) + 1, max_read_ahead_);
-  for (PendingPage& page : pending_ | std::views::reverse | std::views::take(1 + read_ahead)) {
+  // Scattered keys would each load a second leaf that is then skipped.
+  const bool is_isolated =
+      next.child->summary.height == 0 && std::exchange(is_after_isolated_leaf_, false);
+  const size_t load_count = is_isolated ? 1 : 1 + read_ahead;
+  for (PendingPage& page : pending_ | std::views::reverse | std::views::take(load_count)) {
     StartLoad(page);
   }
   co_await next.load->task.Join();
@@ -46,10 +53,15 @@ Task<Status> ManifestCursor::EnterPage() {
 }
 
 Task<Status> ManifestCursor::Seek(std::string_view key) {
-  while (!IsAtEnd()) {
+  Status status = co_await SkipKeysBelow(key);
+  while (status && PeekPage() != nullptr) status = co_await EnterPage();
+  co_return status;
+}
+
+Task<Status> ManifestCursor::SkipKeysBelow(std::string_view key) {
+  while (!IsAtEnd() && GetKey() < key) {
     if (leaf_) {
-      if (GetKey() < key) MoveToExtent(leaf_->FindLowerBound(key));
-      if (leaf_) break;
+      MoveToExtent(leaf_->FindLowerBound(key));
     } else if (PeekPage()->summary.last_key < key) {
       SkipPage();
     } else if (Status status = co_await EnterPage(); !status) {

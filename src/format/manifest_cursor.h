@@ -38,6 +38,8 @@ class ManifestCursor {
 
   // Moves forward to the first extent whose key is not less than `key`, or to the end.
   Task<Status> Seek(std::string_view key);
+  // Like Seek, but stops before an unread page that starts with that extent.
+  Task<Status> SkipKeysBelow(std::string_view key);
 
  private:
   struct PageLoad {
@@ -56,6 +58,7 @@ class ManifestCursor {
   const PageLoader& loader_;
   size_t max_read_ahead_;
   std::vector<size_t> read_ahead_by_height_;
+  bool is_after_isolated_leaf_ = false;  // The successor of the last entered leaf was skipped.
   ManifestPagePtr leaf_;
   size_t extent_index_ = 0;
   std::vector<PendingPage> pending_;  // The next page is last.

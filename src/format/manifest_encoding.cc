@@ -23,6 +23,20 @@ bool AreChecksumsValid(const flatbuffers::Vector<uint64_t>* checksums, uint32_t 
          checksums->size() <= kMaxInlineChecksumCount && HasAlignedElements(*checksums);
 }
 
+// The limits bound the memory of a page whose arrays repeat one element.
+std::optional<ObjectStatistics> DecodeStatistics(const wire::ChildPage& table) {
+  const auto* keys = table.example_keys();
+  if (table.size_histogram() == nullptr || keys == nullptr ||
+      table.size_histogram()->size() > ObjectStatistics::kMaxHistogramSize ||
+      keys->size() > ObjectStatistics::kMaxExtensionCount) {
+    return std::nullopt;
+  }
+  ObjectStatistics statistics{.size_histogram = table.size_histogram()->str()};
+  for (const flatbuffers::String* key : *keys)
+    statistics.example_keys.emplace_back(key->string_view().substr(0, kMaxKeyLength));
+  return statistics;
+}
+
 }  // namespace
 
 std::unexpected<Error> MakeMalformedPageError(std::string_view reason) {
@@ -56,12 +70,20 @@ flatbuffers::Offset<wire::ChildPage> EncodeChildPage(FlatBufferBuilder& builder,
                                                      const ChildPage& child) {
   const PageSummary& summary = child.summary;
   const auto first_key = builder.CreateString(summary.first_key);
+  flatbuffers::Offset<flatbuffers::String> histogram;
+  std::vector<flatbuffers::Offset<flatbuffers::String>> example_keys;
+  if (child.statistics) {
+    histogram = builder.CreateString(child.statistics->size_histogram);
+    for (const std::string& key : child.statistics->example_keys)
+      example_keys.push_back(key == summary.first_key ? first_key : builder.CreateString(key));
+  }
+  const auto example_vector = child.statistics ? builder.CreateVector(example_keys) : 0;
   const auto last_key = builder.CreateString(summary.last_key);
   const auto reference = EncodeReference(builder, child.reference);
   const wire::ManifestTotals totals(summary.totals.object_count, summary.totals.byte_count,
                                     summary.totals.removal_count, summary.totals.content_hash);
   return wire::CreateChildPage(builder, first_key, summary.first_offset, last_key,
-                               summary.last_offset, &totals, reference);
+                               summary.last_offset, &totals, reference, histogram, example_vector);
 }
 
 std::optional<PageReference> DecodeReference(const wire::PageReference& table,
@@ -126,7 +148,8 @@ std::optional<ChildPage> DecodeChildPage(const wire::ChildPage& table, uint32_t 
                                           .byte_count = totals.byte_count(),
                                           .removal_count = totals.removal_count(),
                                           .content_hash = totals.content_hash()}},
-                   .reference = *std::move(reference)};
+                   .reference = *std::move(reference),
+                   .statistics = DecodeStatistics(table)};
 }
 
 }  // namespace tidepool

@@ -10,6 +10,7 @@
 
 #include "format/manifest_builder.h"
 #include "format/manifest_cursor.h"
+#include "format/path_prefetcher.h"
 #include "format/range_merge.h"
 
 namespace tidepool {
@@ -26,7 +27,7 @@ constexpr size_t kMaxPendingRangeCount = 96;
 constexpr size_t kMaxRunningRangeCount = 8;
 // Fewer slices are split faster than they are handed to a worker.
 constexpr size_t kMinWorkerSplitSliceCount = 64;
-// A commit that rewrites more extents writes compact leaves. See journal/manifest-merge.md.
+// A commit that rewrites more extents writes compact leaves. See journal/design/manifest-merge.md.
 constexpr size_t kMaxPlainExtentCount = 100'000;
 
 // Calls `function` on a worker thread of `runtime`, or on this thread if `runtime` is null.
@@ -175,11 +176,13 @@ class MergeOutput {
 class ManifestMerger {
  public:
   ManifestMerger(PageLoader loader, MergeOutput& output)
-      : loader_(std::move(loader)), output_(output) {}
+      : prefetcher_(std::move(loader)), output_(output) {}
 
-  Task<Result<MergedManifest>> Merge(std::vector<ManifestRoot> inputs) {
-    Status status = OpenCursors(std::exchange(inputs, {}));
+  // With `has_base`, the last of `inputs` is a version, and the others are changes to it.
+  Task<Result<MergedManifest>> Merge(std::vector<ManifestRoot> inputs, bool has_base) {
+    Status status = OpenCursors(std::exchange(inputs, {}), has_base);
     while (status && !heads_.empty()) {
+      prefetcher_.AdvanceTo(heads_.top().first);
       const size_t input = PopHead();
       Task<Status> visit_page = CanShare(input) ? ShareLeaf(input) : ReadPage(input);
       status = co_await visit_page;
@@ -195,15 +198,23 @@ class ManifestMerger {
   // The first key of an input's next unread page, and the input's index.
   using Head = std::pair<std::string_view, size_t>;
 
-  Status OpenCursors(const std::vector<ManifestRoot>& inputs) {
+  Status OpenCursors(const std::vector<ManifestRoot>& inputs, bool has_base) {
     const size_t read_ahead =
         std::clamp<size_t>(kTotalReadAhead / (inputs.size() + 1), 1, kMaxInputReadAhead);
+    std::vector<ManifestPagePtr> fragment_roots;
     for (const ManifestRoot& input : inputs) {
       Result<ManifestPagePtr> root = ManifestPage::ParseRoot(input);
       if (!root) return std::unexpected(root.error());
-      cursors_.emplace_back(loader_, *std::move(root), read_ahead);
+      if (has_base && &input == &inputs.back()) {
+        prefetcher_.AddManifest(*root);
+        cursors_.emplace_back(prefetcher_.manifest_loader(), *root, read_ahead);
+      } else {
+        fragment_roots.push_back(*root);
+        cursors_.emplace_back(prefetcher_.fragment_loader(), *root, read_ahead);
+      }
       PushHead(cursors_.size() - 1);
     }
+    for (const ManifestPagePtr& root : fragment_roots) prefetcher_.AddFragmentPage(root);
     PrefetchFirstPages();
     return {};
   }
@@ -267,7 +278,7 @@ class ManifestMerger {
     return input;
   }
 
-  PageLoader loader_;
+  PathPrefetcher prefetcher_;
   MergeOutput& output_;
   std::vector<ManifestCursor> cursors_;
   std::priority_queue<Head, std::vector<Head>, std::greater<>> heads_;
@@ -287,10 +298,10 @@ Task<Result<MergedManifest>> MergeFragments(Runtime& runtime, PageLoader loader,
     rules.exclusive_writers.push_back(std::move(fragment.writer));
     inputs.push_back(std::move(fragment.root));
   }
-  if (base) inputs.push_back(*std::move(base));
+  if (base) inputs.push_back(*base);
   MergeOutput output(&runtime, uploader, std::move(rules));
   ManifestMerger merger(std::move(loader), output);
-  co_return co_await merger.Merge(std::move(inputs));
+  co_return co_await merger.Merge(std::move(inputs), base.has_value());
 }
 
 Task<Result<MergedManifest>> MergeRuns(PageLoader loader, BlobUploader& uploader,
@@ -298,7 +309,7 @@ Task<Result<MergedManifest>> MergeRuns(PageLoader loader, BlobUploader& uploader
   std::ranges::reverse(runs);
   MergeOutput output(nullptr, uploader, {.keep_removals = true});
   ManifestMerger merger(std::move(loader), output);
-  co_return co_await merger.Merge(std::move(runs));
+  co_return co_await merger.Merge(std::move(runs), /*has_base=*/false);
 }
 
 }  // namespace tidepool

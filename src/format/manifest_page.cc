@@ -37,6 +37,17 @@ size_t FindLastBefore(size_t count, auto is_before) {
   return std::max<size_t>(FindPartitionPoint(count, is_before), 1) - 1;
 }
 
+uint64_t HashSize(uint64_t size) { return MixBits(size + 1); }
+
+// Returns the sum of HashSize() over all objects, or nullopt if the histogram is malformed.
+std::optional<uint64_t> HashHistogram(const ObjectStatistics& statistics) {
+  thread_local std::vector<SizeCount> histogram;
+  if (!statistics.DecodeHistogram(histogram)) return std::nullopt;
+  uint64_t hash = 0;
+  for (const auto [size, object_count] : histogram) hash += object_count * HashSize(size);
+  return hash;
+}
+
 }  // namespace
 
 void ManifestTotals::AddExtent(std::string_view key, const Extent& extent) {
@@ -249,12 +260,28 @@ size_t ManifestPage::GetMemorySize() const {
   // Each decoded element also copies its strings and checksums.
   constexpr size_t kDecodedSize = 512;
   const size_t decoded_count = segments_.size() + segment_tables_.size() + children_.size();
-  return sizeof(*this) + bytes_.size() + (decoded_count * kDecodedSize);
+  size_t size = sizeof(*this) + bytes_.size() + (decoded_count * kDecodedSize);
+  for (const ChildPage& child : children_)
+    size += child.statistics ? child.statistics->EstimateSize() : 0;
+  return size;
 }
 
 Status ManifestPage::VerifySummary(const ChildPage& child) const {
   if (summary_ != child.summary) return MakeMalformedPageError("it contradicts its parent");
+  if (child.statistics && HashHistogram(*child.statistics) != HashObjectSizes())
+    return MakeMalformedPageError("it contradicts the size histogram in its parent");
   return {};
+}
+
+uint64_t ManifestPage::HashObjectSizes() const {
+  uint64_t hash = 0;
+  for (const wire::Extent& extent : std::span(extents_, keys_.size())) {
+    if (extent.object_offset() == 0 && !extent.is_removal()) hash += HashSize(extent.object_size());
+  }
+  for (const ChildPage& child : children_) {
+    if (child.statistics) hash += HashHistogram(*child.statistics).value_or(0);
+  }
+  return hash;
 }
 
 const ChildPage* ManifestPage::FindChild(ManifestPosition position) const {
@@ -306,6 +333,18 @@ Result<const Segment*> ManifestPage::GetLinkedSegment(const Extent& extent) cons
 
 size_t ManifestPage::FindLowerBound(std::string_view key) const {
   return FindPartitionPoint(extent_count(), [&](size_t index) { return GetKey(index) < key; });
+}
+
+uint64_t ManifestPage::CountObjects(size_t extent_index) const {
+  return std::ranges::count(std::span(extents_, extent_index), 0, &wire::Extent::object_offset);
+}
+
+size_t ManifestPage::FindObject(uint64_t object_count) const {
+  if (summary_.totals.object_count == extent_count()) return std::min(object_count, extent_count());
+  size_t index = 0;
+  while (index < extent_count() && (extents_[index].object_offset() != 0 || object_count-- > 0))
+    ++index;
+  return index;
 }
 
 std::optional<Extent> ManifestPage::FindExtent(ManifestPosition position) const {

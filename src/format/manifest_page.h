@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/task.h"
+#include "format/object_statistics.h"
 #include "format/page_reference.h"
 #include "format/segment.h"
 
@@ -84,6 +85,8 @@ struct PageSummary {
 struct ChildPage {
   PageSummary summary;
   PageReference reference;
+  // If a page has them, so do its children.
+  std::optional<ObjectStatistics> statistics;
 };
 
 // Returns the summary of the parent of `children`, which must not be empty.
@@ -130,6 +133,10 @@ class ManifestPage {
   void PrefetchExtent(size_t index) const;
   // Returns the index of the first extent whose key is not less than `key`.
   [[nodiscard]] size_t FindLowerBound(std::string_view key) const;
+  // Returns how many objects start in the extents before `extent_index`.
+  [[nodiscard]] uint64_t CountObjects(size_t extent_index) const;
+  // Returns the index of the extent that starts the object after `object_count` others, or the end.
+  [[nodiscard]] size_t FindObject(uint64_t object_count) const;
   // Returns the key's last extent that starts at or before the offset.
   [[nodiscard]] std::optional<Extent> FindExtent(ManifestPosition position) const;
 
@@ -154,6 +161,7 @@ class ManifestPage {
   [[nodiscard]] ManifestPosition GetPosition(size_t index) const;
   [[nodiscard]] bool IsInsideSegment(uint32_t index, uint32_t offset, uint32_t length) const;
   [[nodiscard]] bool IsValidExtent(const wire::Extent& extent) const;
+  [[nodiscard]] uint64_t HashObjectSizes() const;
   Status SetBytes(Buffer bytes);
   Status ParseSegments(IndexRange segments, IndexRange tables);
   [[nodiscard]] Status CheckExtentArrays() const;

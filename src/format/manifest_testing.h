@@ -5,12 +5,24 @@
 #include <string>
 #include <utility>
 
-#include "format/fragment_writer.h"
 #include "format/manifest_merge.h"
+#include "format/object_builder.h"
 #include "format/test_content.h"
 #include "sim/simulator.h"
 
 namespace tidepool {
+
+// Adds an object of any size, without backpressure.
+inline void AddTestObject(Simulator& simulator, Runtime& runtime, FragmentWriter& writer,
+                          const std::string& key, std::string_view content) {
+  if (content.size() <= kMaxPackedObjectSize) {
+    writer.AddPackedObject(key, AsBytes(content));
+    return;
+  }
+  ObjectBuilder object(runtime, writer, key, []() -> Task<Status> { co_return {}; });
+  simulator.Run(object.Append(AsBytes(content))).value();
+  writer.AddStoredObject(simulator.Run(object.Finish()).value());
+}
 
 // Blobs in memory, each access to which takes one simulated round trip.
 struct MemoryBlobStore {
@@ -19,10 +31,12 @@ struct MemoryBlobStore {
   // An absent value stands for a removal.
   using Changes = std::vector<std::pair<std::string, std::optional<std::string>>>;
 
-  Task<Status> StoreBlob(std::string name, Buffer bytes, ChunkKind /*kind*/) {
+  Task<Status> StoreBlob(Blob blob) {
     co_await simulator.clock().Sleep(kRoundTrip);
     if (is_refusing_writes) co_return MakeError(ErrorCode::kOverloaded, "the queue is full");
-    blobs.emplace(std::move(name), AsString(bytes.span()));
+    std::string content;
+    for (const Buffer& buffer : blob.buffers) content += AsString(buffer.span());
+    blobs.emplace(std::move(blob.name), std::move(content));
     co_return {};
   }
 
@@ -44,9 +58,7 @@ struct MemoryBlobStore {
     FragmentWriter writer(uploader, max_run_size);
     for (const auto& [key, content] : changes) {
       if (content) {
-        ObjectBuilder object(writer, key);
-        object.Append(AsBytes(*content));
-        object.Finish();
+        AddTestObject(simulator, process, writer, key, *content);
       } else {
         writer.AddStoredObject({.key = key, .is_removal = true});
       }

@@ -1,48 +1,61 @@
 #include "format/manifest_walk.h"
 
 #include <algorithm>
+#include <deque>
 #include <ranges>
-#include <vector>
 
+#include "base/sync.h"
 #include "base/task_group.h"
 
 namespace tidepool {
 namespace {
 
-constexpr size_t kConcurrentPageCount = 32;
 constexpr size_t kMaxCachedTableBytes = size_t{32} << 20;
 constexpr size_t kMaxVisitedPageCount = size_t{1} << 20;
 
 }  // namespace
 
+// Pages are visited as they arrive, so a slow load delays no other.
 Task<Status> ManifestWalker::Walk(ManifestRoot root) {
-  Result<ManifestPagePtr> root_page = ManifestPage::ParseRoot(root);
+  const Result<ManifestPagePtr> root_page = ManifestPage::ParseRoot(root);
   if (!root_page) co_return std::unexpected(root_page.error());
-  co_return co_await VisitPage(*std::move(root_page));
+  UnreadPages unread;
+  std::deque<Result<ManifestPagePtr>> loaded;
+  Signal arrived;
+  TaskGroup loads;
+  const auto load_child = [&](std::shared_ptr<const ChildPage> child) -> Task<> {
+    const Result<ManifestPagePtr> page = co_await loader_(child->reference);
+    loaded.push_back(page.and_then([&](const ManifestPagePtr& parsed) {
+      return parsed->VerifySummary(*child).transform([&] { return parsed; });
+    }));
+    arrived.NotifyAll();
+  };
+  Status status = co_await VisitPage(*root_page, unread);
+  for (size_t started_count = 0; status && (started_count > 0 || !unread.empty());) {
+    for (; started_count < concurrency_ && !unread.empty(); ++started_count) {
+      loads.Spawn(load_child(std::move(unread.back())));
+      unread.pop_back();
+    }
+    while (loaded.empty()) co_await arrived.Wait();
+    const Result<ManifestPagePtr> page = std::move(loaded.front());
+    loaded.pop_front();
+    --started_count;
+    status = DiscardValue(page);
+    if (page) status = co_await VisitPage(*page, unread);
+  }
+  // A source client backs off after many cancelled reads.
+  co_await loads.Join();
+  co_return status;
 }
 
-// The recursion is as deep as the manifest, whose heights VerifySummary checks.
-Task<Status> ManifestWalker::VisitPage(ManifestPagePtr page) {
+Task<Status> ManifestWalker::VisitPage(ManifestPagePtr page, UnreadPages& unread) {
   if (Status status = co_await LoadSegmentTables(*page); !status) co_return status;
-  if (Status status = VisitLeaf(*page); !status) co_return status;
-  std::vector<const ChildPage*> new_children;
-  for (const ChildPage& child : page->children()) {
+  for (const ChildPage& child : page->children() | std::views::reverse) {
     VisitReference(child.reference);
     if (visited_pages_.size() == kMaxVisitedPageCount) visited_pages_.clear();
-    if (visited_pages_.insert(child.reference.GetId()).second) new_children.push_back(&child);
+    if (visited_pages_.insert(child.reference.GetId()).second) unread.emplace_back(page, &child);
   }
-  for (const auto chunk : new_children | std::views::chunk(kConcurrentPageCount)) {
-    std::vector<Task<Result<ManifestPagePtr>>> loads;
-    for (const ChildPage* child : chunk) loads.push_back(loader_(child->reference));
-    const std::vector<Result<ManifestPagePtr>> pages = co_await WhenAll(std::move(loads));
-    for (const auto& [child, loaded] : std::views::zip(chunk, pages)) {
-      if (!loaded) co_return std::unexpected(loaded.error());
-      Status status = (*loaded)->VerifySummary(*child);
-      if (status) status = co_await VisitPage(*loaded);
-      if (!status) co_return status;
-    }
-  }
-  co_return {};
+  co_return VisitLeaf(*page);
 }
 
 Task<Status> ManifestWalker::LoadSegmentTables(const ManifestPage& leaf) {
@@ -62,7 +75,7 @@ Task<Status> ManifestWalker::LoadSegmentTables(const ManifestPage& leaf) {
       tables_.emplace(missing[index]->GetId(), std::move(table));
     });
   };
-  co_return co_await ForEachConcurrently(missing.size(), kConcurrentPageCount, load_table);
+  co_return co_await ForEachConcurrently(missing.size(), concurrency_, load_table);
 }
 
 // A table may also hold segments of replaced objects, which must not be visited.

@@ -3,8 +3,10 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
+#include <memory>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "format/manifest_page.h"
 
@@ -18,8 +20,12 @@ using BlobVisitor = std::function<void(const std::string& name, uint64_t min_siz
 // manifests share are read once, as far as a bounded memory remembers them. Not thread-safe.
 class ManifestWalker {
  public:
-  ManifestWalker(PageLoader loader, BlobVisitor visit_blob)
-      : loader_(std::move(loader)), visit_blob_(std::move(visit_blob)) {}
+  // For a walk of whole versions, of which few run at once.
+  static constexpr size_t kVersionConcurrency = 128;
+
+  // `concurrency` counts the pages that are being read.
+  ManifestWalker(PageLoader loader, BlobVisitor visit_blob, size_t concurrency = 32)
+      : loader_(std::move(loader)), visit_blob_(std::move(visit_blob)), concurrency_(concurrency) {}
 
   // Sets a function that is called with each segment that is imported in place.
   void SetImportVisitor(std::function<void(const Segment&)> visit) {
@@ -30,7 +36,10 @@ class ManifestWalker {
   Task<Status> Walk(ManifestRoot root);
 
  private:
-  Task<Status> VisitPage(ManifestPagePtr page);
+  // A stack, whose elements share the ownership of their parent pages.
+  using UnreadPages = std::vector<std::shared_ptr<const ChildPage>>;
+
+  Task<Status> VisitPage(ManifestPagePtr page, UnreadPages& unread);
   Task<Status> LoadSegmentTables(const ManifestPage& leaf);
   Status VisitLeaf(const ManifestPage& leaf);
   void VisitSegment(const Segment& segment);
@@ -38,6 +47,7 @@ class ManifestWalker {
 
   PageLoader loader_;
   BlobVisitor visit_blob_;
+  size_t concurrency_;
   std::function<void(const Segment&)> visit_import_;
   boost::unordered_flat_set<Hash128, std::hash<Hash128>> visited_pages_;
   boost::unordered_flat_map<Hash128, ManifestPagePtr, std::hash<Hash128>> tables_;

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/buffer.h"
+#include "base/xxh3_avx2.h"
 
 namespace tidepool {
 
@@ -14,7 +15,15 @@ class ObjectHasher {
  public:
   ObjectHasher() { XXH3_64bits_reset(state_.get()); }
 
-  void Append(ByteView bytes) { XXH3_64bits_update(state_.get(), bytes.data(), bytes.size()); }
+  void Append(ByteView bytes) {
+#ifdef __x86_64__
+    if (__builtin_cpu_supports("avx2")) {
+      UpdateXxh3WithAvx2(state_.get(), bytes.data(), bytes.size());
+      return;
+    }
+#endif
+    XXH3_64bits_update(state_.get(), bytes.data(), bytes.size());
+  }
   [[nodiscard]] uint64_t GetChecksum() const { return XXH3_64bits_digest(state_.get()); }
 
  private:

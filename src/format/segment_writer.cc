@@ -1,28 +1,8 @@
 #include "format/segment_writer.h"
 
-#include <algorithm>
-#include <cstring>
 #include <utility>
 
 namespace tidepool {
-namespace {
-
-// One PUT: large enough to amortize the request, small enough to retry and to run in parallel.
-constexpr uint32_t kPartSize = 16 << 20;
-
-}  // namespace
-
-void AppendSectorChecksums(uint64_t offset, ByteView bytes, std::vector<uint64_t>& checksums) {
-  while (!bytes.empty()) {
-    if (offset % kSectorSize == 0) {
-      checksums.push_back(offset % kBlockSize == 0 ? 0 : checksums.back());
-    }
-    const size_t size = std::min<size_t>(kSectorSize - (offset % kSectorSize), bytes.size());
-    checksums.back() = ComputeChecksum(bytes.first(size), checksums.back());
-    bytes = bytes.subspan(size);
-    offset += size;
-  }
-}
 
 void StoreChecksums(Segment& segment, std::span<const uint64_t> sector_checksums,
                     BlobUploader& uploader) {
@@ -46,33 +26,33 @@ SegmentWriter::SegmentWriter(BlobUploader& uploader)
       // In a shared directory, the first part would reveal the names of the others.
       max_size_(uploader.is_sharded() ? kMaxSegmentSize : kPartSize),
       segment_(std::make_shared<Segment>(
-          Segment{.blob = {.key = uploader.GenerateName()}, .part_size = kPartSize})) {}
+          Segment{.blob = {.key = uploader.GenerateName()}, .part_size = kPartSize})),
+      part_(uploader.buffers()) {}
 
 void SegmentWriter::Append(ByteView bytes) {
   while (!bytes.empty()) {
-    if (part_.empty()) part_ = Buffer::Allocate(kPartSize);
-    const uint32_t block_offset = part_length_ % kBlockSize;
-    const MutableByteView copy = part_.span().subspan(
-        part_length_, std::min<size_t>(kBlockSize - block_offset, bytes.size()));
-    std::memcpy(copy.data(), bytes.data(), copy.size());
-    // Hashing the copy keeps the checksum right even if the caller modifies `bytes` meanwhile.
-    AppendSectorChecksums(segment_->length, copy, sector_checksums_);
-    bytes = bytes.subspan(copy.size());
-    segment_->length += copy.size();
-    part_length_ += copy.size();
-    if (part_length_ == kPartSize) UploadPart();
+    bytes = bytes.subspan(part_.CopyPrefix(bytes));
+    if (part_.is_full()) UploadPart();
   }
 }
 
+Blob SegmentWriter::AddPart(std::vector<Buffer> chunks, PartChecksums checksums) {
+  segment_->length += GetTotalSize(chunks);
+  sector_checksums_.append_range(checksums.sector_checksums);
+  return {.name = segment_->GetPartName(segment_->CountParts() - 1),
+          .buffers = std::move(chunks),
+          .checksums = std::make_shared<const PartChecksums>(std::move(checksums))};
+}
+
 void SegmentWriter::Seal() {
-  if (part_length_ > 0) UploadPart();
+  if (part_.size() > 0) UploadPart();
   StoreChecksums(*segment_, std::exchange(sector_checksums_, {}), uploader_);
 }
 
 void SegmentWriter::UploadPart() {
-  uploader_.StartUpload(segment_->GetPartName(segment_->CountParts() - 1),
-                        std::exchange(part_, {}).Slice(0, std::exchange(part_length_, 0)),
-                        ChunkKind::kData);
+  std::vector<Buffer> chunks = part_.TakeChunks();
+  PartChecksums checksums = ComputePartChecksums(chunks, /*hasher=*/nullptr);
+  uploader_.StartUpload(AddPart(std::move(chunks), std::move(checksums)));
 }
 
 }  // namespace tidepool

@@ -9,10 +9,6 @@ namespace tidepool {
 
 using SegmentPtr = std::shared_ptr<const Segment>;
 
-// Extends `checksums` by `bytes`, which follow the `offset` bytes that it covers. It has one value
-// for each sector: the checksum from the start of its block to its end.
-void AppendSectorChecksums(uint64_t offset, ByteView bytes, std::vector<uint64_t>& checksums);
-
 // Gives `segment` its checksums: those of its blocks inline, or all in a page of `uploader`.
 void StoreChecksums(Segment& segment, std::span<const uint64_t> sector_checksums,
                     BlobUploader& uploader);
@@ -22,12 +18,14 @@ class SegmentWriter {
  public:
   explicit SegmentWriter(BlobUploader& uploader);
 
-  // `bytes` must fit in free_size().
+  // Copies `bytes`, which must fit in free_size().
   void Append(ByteView bytes);
+  // Instead of Append. Returns the blob, which the caller uploads. Only the last part may be short.
+  Blob AddPart(std::vector<Buffer> chunks, PartChecksums checksums);
   // Uploads the last part and completes segment().
   void Seal();
 
-  [[nodiscard]] uint32_t size() const { return segment_->length; }
+  [[nodiscard]] uint32_t size() const { return segment_->length + part_.size(); }
   [[nodiscard]] uint32_t free_size() const { return max_size_ - size(); }
   [[nodiscard]] SegmentPtr segment() const { return segment_; }
 
@@ -38,8 +36,7 @@ class SegmentWriter {
   uint32_t max_size_;
   std::shared_ptr<Segment> segment_;
   std::vector<uint64_t> sector_checksums_;
-  Buffer part_;
-  uint32_t part_length_ = 0;
+  PartBuffer part_;
 };
 
 }  // namespace tidepool

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "base/config.h"
-#include "client/client_config.h"
+#include "client/runtime/client_config.h"
 #include "io/loopback.h"
 #include "tidepool/client.h"
 

@@ -135,21 +135,17 @@ S3Result<ResolvedObject> BucketView::StatNewestObject(const std::string& key) co
 
 S3Result<ResolvedObject> BucketView::ResolveConditionalRange(
     const std::string& key, std::string_view etag_condition) const {
-  const auto is_match = [&](const S3Result<ResolvedObject>& object) {
-    return object && MatchesEtag(etag_condition, object->info.etag);
-  };
-  auto newest_object = StatNewestObject(key);
-  if (is_match(newest_object)) return newest_object;
-  // An entity tag identifies the content, so any version that has it can continue the download.
+  // An entity tag identifies the content, so any version that has it can continue the download,
+  // which then does not depend on the metadata service.
   for (const Version& version : state_.versions.ListOpenVersions(dataset_) | std::views::reverse |
                                     std::views::take(kMaxComparedVersionCount)) {
     auto object = StatObject(version, key);
-    if (!is_match(object)) continue;
+    if (!object || !MatchesEtag(etag_condition, object->info.etag)) continue;
     // Only the matching version gets a lease, so that the others can become idle.
     state_.versions.FindVersion(dataset_, version.GetInfo().number, *leases_);
     return object;
   }
-  return newest_object;
+  return StatNewestObject(key);
 }
 
 S3Result<ResolvedObject> BucketView::ResolveUnconditionalRange(const std::string& key) const {

@@ -16,7 +16,7 @@ namespace tidepool {
 // The connections of an HTTP client to one server. A request takes the next connection that is
 // released or established. At first only a few handshakes run at a time, and each success permits
 // one more, so a slow server gets few of them. A cancellation discards no handshake. See
-// journal/s3-connections.md.
+// journal/design/s3-connections.md.
 //
 // Not thread-safe. It must outlive its tasks.
 class ConnectionPool {

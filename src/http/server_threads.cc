@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/resource_limits.h"
+#include "http/listener_group.h"
 
 namespace tidepool {
 namespace {
@@ -38,12 +39,14 @@ Result<ServerThreads> StartServerThreads(const Address& address, const Security&
   if (!bound_address) return std::unexpected(bound_address.error());
 
   ServerThreads server{.address = *bound_address};
+  const auto group = std::make_shared<ListenerGroup>();
   while (server.threads.size() < thread_count) {
     auto loop = EventLoop::Create({.worker_count = kWorkerCount + extra_worker_count});
     auto listener = loop->network().Listen(
         server.address, {.security = security, .reuse_port = true, .peer_timeout = peer_timeout});
     if (!listener) return std::unexpected(listener.error());
-    server.threads.emplace_back(ServeUntilStopped, std::move(loop), std::move(*listener), serve);
+    std::unique_ptr<Listener> member = group->AddListener(*loop, *std::move(listener));
+    server.threads.emplace_back(ServeUntilStopped, std::move(loop), std::move(member), serve);
   }
   return server;
 }

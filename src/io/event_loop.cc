@@ -17,6 +17,8 @@ namespace {
 
 // Sockets or timers are polled after at most this many coroutine resumptions.
 constexpr size_t kMaxResumesPerPoll = 256;
+// With priorities, a backlog must stay in the sockets, because the queue of ready tasks has none.
+constexpr size_t kMaxPrioritizedResumesPerPoll = 65536;
 
 Random SeedFromEntropy() {
   std::random_device device;
@@ -38,7 +40,11 @@ class SystemClock final : public Clock {
 
 class EpollEventLoop final : public EventLoop {
  public:
-  explicit EpollEventLoop(EventLoopOptions options) : workers_(reactor_, options.worker_count) {}
+  explicit EpollEventLoop(EventLoopOptions options)
+      : max_resume_count_(options.prioritizes_outgoing_connections ? kMaxPrioritizedResumesPerPoll
+                                                                   : kMaxResumesPerPoll),
+        reactor_(options.prioritizes_outgoing_connections),
+        workers_(reactor_, options.worker_count) {}
 
   Clock& clock() override { return clock_; }
   Network& network() override { return *network_; }
@@ -53,6 +59,8 @@ class EpollEventLoop final : public EventLoop {
     reactor_.Post(std::move(function));
   }
 
+  void RaiseWorkerCount(size_t count) override { workers_.RaiseMaxThreadCount(count); }
+
   Task<> WaitForShutdownSignal() override {
     if (!shutdown_signal_) shutdown_signal_.emplace(reactor_);
     return shutdown_signal_->Wait();
@@ -61,18 +69,19 @@ class EpollEventLoop final : public EventLoop {
  private:
   // The earliest timer is the timeout of the poll, so a cancelled timer never wakes the thread.
   void RunUntil(const bool& is_done) override {
-    bool has_ready_tasks = RunReadyTasks(kMaxResumesPerPoll);
+    bool has_ready_tasks = RunReadyTasks(max_resume_count_);
     while (!is_done) {
       const TimePoint now = clock_.Now();
       reactor_.Poll(has_ready_tasks ? Duration() : std::max(timers_.GetNextDeadline(), now) - now);
       // A reply that has arrived is processed before the timeout that waits for it.
       const TimePoint poll_time = clock_.Now();
-      RunReadyTasks(kMaxResumesPerPoll);
+      RunReadyTasks(max_resume_count_);
       timers_.WakeExpired(poll_time);
-      has_ready_tasks = RunReadyTasks(kMaxResumesPerPoll);
+      has_ready_tasks = RunReadyTasks(max_resume_count_);
     }
   }
 
+  size_t max_resume_count_;
   Reactor reactor_;
   TimerQueue timers_;
   SystemClock clock_{timers_};

@@ -352,5 +352,38 @@ TEST_F(EventLoopTest, DiskReportsTypedErrors) {
   EXPECT_EQ(loop_->Run(disk.Remove(path)).error().code, ErrorCode::kNotFound);
 }
 
+TEST(PrioritizingEventLoopTest, OutgoingConnectionOvertakesAcceptedOnes) {
+  constexpr size_t kConnectionCount = 400;
+  const auto loop = EventLoop::Create({.prioritizes_outgoing_connections = true});
+  const auto listener = loop->network().Listen("127.0.0.1:0", {}).value();
+  std::vector<std::unique_ptr<Stream>> outgoing;
+  std::vector<std::unique_ptr<Stream>> accepted;
+  for (size_t index = 0; index < kConnectionCount; ++index) {
+    outgoing.push_back(loop->Run(loop->network().Connect(listener->address(), {})).value());
+    accepted.push_back(loop->Run(listener->Accept()));
+  }
+  std::vector<const Stream*> read_order;
+  TaskGroup reads;
+  const auto start_read = [&](Stream& stream) {
+    reads.Spawn([&]() -> Task<> {
+      std::array<std::byte, 1> byte{};
+      EXPECT_EQ(co_await stream.ReadSome(byte), 1);
+      read_order.push_back(&stream);
+    });
+  };
+  for (const auto& stream : accepted) start_read(*stream);
+  start_read(*outgoing.front());
+  loop->Run(loop->clock().Sleep(1ms));
+  // No write suspends, so every socket is ready before the next poll.
+  reads.Spawn([&]() -> Task<> {
+    for (const auto& stream : outgoing)
+      EXPECT_TRUE(co_await stream->Write(AsBytes(std::string_view("x"))));
+    EXPECT_TRUE(co_await accepted.front()->Write(AsBytes(std::string_view("x"))));
+  });
+  loop->Run(reads.Join());
+  EXPECT_LT(std::ranges::find(read_order, outgoing.front().get()) - read_order.begin(),
+            kConnectionCount / 2);
+}
+
 }  // namespace
 }  // namespace tidepool

@@ -22,6 +22,11 @@ Task<Status> Stream::WriteZeroCopy(std::span<const ByteView> /*parts*/,
                       peer().address);
 }
 
+Task<Status> Stream::WriteUnencrypted(std::span<const ByteView> parts, ByteView payload) {
+  if (Status status = co_await WriteParts(parts); !status) co_return status;
+  co_return co_await Write(payload);
+}
+
 Task<Status> Stream::Write(ByteView bytes) { co_return co_await WriteParts({&bytes, 1}); }
 
 std::unexpected<Error> Stream::MakeClosedError() const {

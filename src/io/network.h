@@ -63,7 +63,17 @@ class Stream {
   [[nodiscard]] virtual UnreadInput GetUnreadInput() const { return {}; }
   // Writes all of `parts`, in order.
   virtual Task<Status> WriteParts(std::span<const ByteView> parts) = 0;
-  // Whether WriteZeroCopy() is available, which it is on sockets without TLS.
+  // Whether the stream has TLS, and this end's Security lets payloads bypass it.
+  [[nodiscard]] virtual bool AllowsUnencryptedPayloads() const { return false; }
+  // Writes `parts`, and then `payload` between two TLS records. The peer must read exactly `parts`
+  // before it reads exactly `payload` with ReadUnencrypted(). Both require
+  // AllowsUnencryptedPayloads().
+  virtual Task<Status> WriteUnencrypted(std::span<const ByteView> parts, ByteView payload);
+  virtual Task<Result<size_t>> ReadUnencrypted(MutableByteView buffer) {
+    return ReadExpected(buffer);
+  }
+  // Whether WriteZeroCopy() is available, which it is on sockets without TLS. With
+  // AllowsUnencryptedPayloads(), it may replace WriteUnencrypted().
   [[nodiscard]] virtual bool SupportsZeroCopy() const { return false; }
   // Writes `parts`, then `range` without copying it. The kernel refers to the pages of `range`
   // after the call returns, so they must not change until the peer has read them.
@@ -74,6 +84,11 @@ class Stream {
   virtual Task<Status> StartTls(Security security, Address server_address);
   // Valid after the handshake.
   [[nodiscard]] virtual const PeerIdentity& peer() const = 0;
+  // Releases the stream from its thread. No read or write may be pending. Until
+  // Network::AttachStream(), any one thread may call its const methods or destroy it.
+  virtual void DetachFromThread() {}
+  // Returns whether the peer has closed the stream, or it has failed. It costs a system call.
+  [[nodiscard]] virtual bool IsClosed() const { return false; }
 
   // Fills `buffer`. The end of the stream is a kUnavailable error.
   Task<Status> ReadExactly(MutableByteView buffer);
@@ -136,6 +151,9 @@ class Network {
   // Refuses an address other than loopback unless `options.security` has TLS or is insecure.
   virtual Result<std::unique_ptr<Listener>> Listen(const Address& address,
                                                    ListenOptions options) = 0;
+
+  // Makes a detached stream of any Network of this process usable on this thread.
+  virtual void AttachStream(Stream& /*stream*/) {}
 
   // Returns the process's outgoing connections as a fraction of their limit, which follows from the
   // descriptor limit. At 1, Connect() waits for one of them to close.

@@ -24,13 +24,15 @@ int CheckSystemCall(int result, const char* name) {
 
 }  // namespace
 
-Readiness::Readiness(Reactor& reactor, int descriptor)
-    : reactor_(reactor), descriptor_(descriptor) {
+Readiness::Readiness(Reactor& reactor, int descriptor, bool is_outgoing)
+    : epoll_((is_outgoing && reactor.outgoing_epoll_ ? reactor.outgoing_epoll_ : reactor.epoll_)
+                 .get()),
+      descriptor_(descriptor) {
   UpdateRegistration(EPOLL_CTL_ADD);
 }
 
 // Closing the descriptor would not end the registration while a forked child has a copy.
-Readiness::~Readiness() { epoll_ctl(reactor_.epoll_.get(), EPOLL_CTL_DEL, descriptor_, nullptr); }
+Readiness::~Readiness() { epoll_ctl(epoll_, EPOLL_CTL_DEL, descriptor_, nullptr); }
 
 Waiter Readiness::WaitWritable() {
   if (!std::exchange(watches_writes_, true)) UpdateRegistration(EPOLL_CTL_MOD);
@@ -53,34 +55,45 @@ void Readiness::HandleEvents(uint32_t events) {
 void Readiness::UpdateRegistration(int operation) {
   epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET, .data = {.ptr = this}};
   if (watches_writes_) event.events |= EPOLLOUT;
-  CheckSystemCall(epoll_ctl(reactor_.epoll_.get(), operation, descriptor_, &event), "epoll_ctl");
+  CheckSystemCall(epoll_ctl(epoll_, operation, descriptor_, &event), "epoll_ctl");
 }
 
-Reactor::Reactor()
+Reactor::Reactor(bool prioritizes_outgoing_connections)
     : epoll_(CheckSystemCall(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       post_event_(CheckSystemCall(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
   // Each write to the eventfd is an edge, so it is never read.
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
   CheckSystemCall(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, post_event_.get(), &event), "epoll_ctl");
+  if (!prioritizes_outgoing_connections) return;
+  outgoing_epoll_.reset(CheckSystemCall(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
+  event = {.events = EPOLLIN, .data = {.ptr = this}};  // It only ends the wait of Poll().
+  CheckSystemCall(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, outgoing_epoll_.get(), &event),
+                  "epoll_ctl");
 }
 
 void Reactor::Poll(Duration timeout) {
   timeout = yielded_.empty() ? std::clamp(timeout, Duration(), kMaxPollTimeout) : Duration();
+  const bool has_posted_functions = DispatchEvents(epoll_.get(), timeout);
+  if (outgoing_epoll_) DispatchEvents(outgoing_epoll_.get(), Duration());
+  while (!yielded_.empty()) yielded_.front().Wake();
+  // They run last, because they can destroy the objects that the events point to.
+  if (has_posted_functions) RunPostedFunctions();
+}
+
+bool Reactor::DispatchEvents(int epoll, Duration timeout) {
   std::array<epoll_event, kMaxEventCount> events;
   const int count =
-      epoll_wait(epoll_.get(), events.data(), events.size(),
+      epoll_wait(epoll, events.data(), events.size(),
                  static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count()));
   bool has_posted_functions = false;
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
     if (event.data.ptr == nullptr) {
       has_posted_functions = true;
-    } else {
+    } else if (event.data.ptr != this) {
       static_cast<Readiness*>(event.data.ptr)->HandleEvents(event.events);
     }
   }
-  while (!yielded_.empty()) yielded_.front().Wake();
-  // They run last, because they can destroy the objects that `events` points to.
-  if (has_posted_functions) RunPostedFunctions();
+  return has_posted_functions;
 }
 
 void Reactor::Post(std::move_only_function<void()> function) {

@@ -17,7 +17,7 @@ class Reactor;
 // wait ends at the next edge, so it must directly follow an operation that would have blocked.
 class Readiness {
  public:
-  Readiness(Reactor& reactor, int descriptor);
+  Readiness(Reactor& reactor, int descriptor, bool is_outgoing = false);
   Readiness(Readiness&&) = delete;
   ~Readiness();
 
@@ -34,7 +34,7 @@ class Readiness {
   void HandleEvents(uint32_t events);
   void UpdateRegistration(int operation);
 
-  Reactor& reactor_;
+  int epoll_;
   int descriptor_;
   bool is_drained_ = false;
   bool is_closed_ = false;  // The end of the stream or an error follows the queued bytes.
@@ -44,12 +44,12 @@ class Readiness {
 };
 
 // The epoll instance of an event loop. A wait for a descriptor or a timeout needs no allocation and
-// no system call besides epoll_wait; see journal/io-model.md. Only Post() is thread-safe. Internal
-// to src/io.
+// no system call besides epoll_wait; see journal/design/io-model.md. Only Post() is thread-safe.
+// Internal to src/io.
 class Reactor {
  public:
-  // Throws std::system_error if the process has no free descriptor.
-  Reactor();
+  // Throws std::system_error if the process has no free descriptor. See EventLoopOptions.
+  explicit Reactor(bool prioritizes_outgoing_connections = false);
 
   // Blocks for at most `timeout`, rounded up to milliseconds, then wakes the waiters of ready
   // descriptors and runs the posted functions.
@@ -62,9 +62,12 @@ class Reactor {
   friend class Readiness;
   using FunctionList = std::vector<std::move_only_function<void()>>;
 
+  // Returns whether functions were posted.
+  bool DispatchEvents(int epoll, Duration timeout);
   void RunPostedFunctions();
 
   FileDescriptor epoll_;
+  FileDescriptor outgoing_epoll_;  // Open if outgoing connections have priority.
   FileDescriptor post_event_;
   IntrusiveList<Waiter> yielded_;
   std::mutex mutex_;

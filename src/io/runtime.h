@@ -24,6 +24,10 @@ class Runtime {
   virtual Disk& disk() = 0;
   virtual Random& random() = 0;
 
+  // Runs `function` on this runtime's thread. This is the only thread-safe method. The default is
+  // for runtimes that all share one thread.
+  virtual void Post(std::move_only_function<void()> function) { function(); }
+
   // Runs `function` on a worker thread, and destroys it on this one. It keeps running if the task
   // is cancelled, so it must own everything that it uses.
   virtual Task<> RunOnWorker(std::move_only_function<void()> function) = 0;

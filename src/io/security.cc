@@ -50,7 +50,8 @@ SecurityConfig ParseSecurityConfig(ConfigTable& table) {
   return {.ca_file = table.GetPath("ca_file"),
           .certificate_file = table.GetPath("certificate_file"),
           .key_file = table.GetPath("key_file"),
-          .insecure = table.GetBool("insecure")};
+          .insecure = table.GetBool("insecure"),
+          .encrypt_payloads = table.GetBool("encrypt_payloads", true)};
 }
 
 Result<Security> LoadSecurity(const SecurityConfig& config) {
@@ -63,6 +64,7 @@ Result<Security> LoadSecurity(const SecurityConfig& config) {
   }
   auto security = LoadServerTls(config.certificate_file, config.key_file);
   if (!security) return security;
+  security->encrypt_payloads = config.encrypt_payloads;
   SSL_CTX_set_min_proto_version(security->tls->get(), TLS1_3_VERSION);
   return RequirePeerCertificate(*security->tls, config.ca_file).transform([&] {
     return *security;

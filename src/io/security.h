@@ -50,6 +50,11 @@ struct SecurityConfig {
   std::string key_file;
   // Permits listeners without credentials on addresses other than loopback.
   bool insecure = false;
+  // If both ends of a connection set it to false, large payloads travel outside TLS. That nearly
+  // halves the CPU time of bulk reads. It is on because anyone on the path can then read the data,
+  // and forge it, since block checksums are not cryptographic. Turn it off only on a trusted
+  // network, or one whose interfaces encrypt. See journal/design/payloads-outside-tls.md.
+  bool encrypt_payloads = true;
 };
 
 // `table` is the [security] table itself.
@@ -59,6 +64,7 @@ SecurityConfig ParseSecurityConfig(ConfigTable& table);
 struct Security {
   std::shared_ptr<const TlsContext> tls;
   bool insecure = false;
+  bool encrypt_payloads = true;
 };
 
 // Loads mutual TLS credentials. Both peers need a certificate from `config.ca_file`. Host names

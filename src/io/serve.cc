@@ -14,14 +14,14 @@ constexpr Duration kTurnTimePerAccept = 2ms;
 constexpr int64_t kMaxAcceptsPerTurn = 64;
 
 Task<> ServeConnection(Clock& clock, std::unique_ptr<Stream> stream, Permit /*permit*/,
-                       const ConnectionHandler& handler) {
+                       const OwningConnectionHandler& handler) {
   ConnectionCounters& counters = GetConnectionCounters();
   counters.accepted_count.Add();
   counters.open_count.Add(1);
   const boost::scope::defer_guard on_exit([&] { counters.open_count.Add(-1); });
   const Status handshake = co_await WithTimeout(clock, kHandshakeTimeout, stream->Handshake());
   (handshake ? counters.handshake_count : counters.failed_handshake_count).Add();
-  if (handshake) co_await handler(*stream);
+  if (handshake) co_await handler(std::move(stream));
 }
 
 }  // namespace
@@ -33,6 +33,13 @@ ConnectionCounters& GetConnectionCounters() {
 
 Task<> ServeConnections(Clock& clock, std::unique_ptr<Listener> listener,
                         size_t max_connection_count, ConnectionHandler handler) {
+  co_await ServeOwnedConnections(
+      clock, std::move(listener), max_connection_count,
+      [&](std::unique_ptr<Stream> stream) -> Task<> { co_await handler(*stream); });
+}
+
+Task<> ServeOwnedConnections(Clock& clock, std::unique_ptr<Listener> listener,
+                             size_t max_connection_count, OwningConnectionHandler handler) {
   Semaphore connection_limit(max_connection_count);
   TaskGroup connections;
   for (int64_t remaining_count = 1;;) {

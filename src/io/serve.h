@@ -32,4 +32,10 @@ using ConnectionHandler = std::function<Task<>(Stream&)>;
 Task<> ServeConnections(Clock& clock, std::unique_ptr<Listener> listener,
                         size_t max_connection_count, ConnectionHandler handler);
 
+using OwningConnectionHandler = std::function<Task<>(std::unique_ptr<Stream>)>;
+
+// Like ServeConnections(), for a `handler` that may pass its stream on.
+Task<> ServeOwnedConnections(Clock& clock, std::unique_ptr<Listener> listener,
+                             size_t max_connection_count, OwningConnectionHandler handler);
+
 }  // namespace tidepool

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
@@ -46,33 +47,46 @@ void BlockSigpipeOnThread() {
 
 }  // namespace
 
-Socket::Socket(Reactor& reactor, CloseOnForkDescriptor descriptor, Address address)
-    : reactor_(reactor), descriptor_(std::move(descriptor)), address_(std::move(address)) {}
+Socket::Socket(Reactor& reactor, CloseOnForkDescriptor descriptor, Address address,
+               bool is_outgoing)
+    : descriptor_(std::move(descriptor)), address_(std::move(address)), is_outgoing_(is_outgoing) {
+  Attach(reactor);
+}
+
+void Socket::Attach(Reactor& reactor) {
+  reactor_ = &reactor;
+  readiness_ = std::make_unique<Readiness>(reactor, descriptor(), is_outgoing_);
+}
+
+bool Socket::IsClosed() const {
+  pollfd closed{descriptor(), POLLRDHUP};
+  return poll(&closed, 1, 0) > 0;
+}
 
 Waiter Socket::WaitReadable(size_t expected_size) {
-  if (std::exchange(read_bytes_, 0) >= kMaxBytesPerTurn) return reactor_.Yield();
+  if (std::exchange(read_bytes_, 0) >= kMaxBytesPerTurn) return reactor_->Yield();
   // The kernel reports an edge if the queued bytes already reach a new mark.
   const auto mark = static_cast<int>(std::min(expected_size, kMaxReceiveLowWaterMark));
   if (std::exchange(receive_low_water_mark_, mark) != mark) {
     setsockopt(descriptor(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof(mark));
   }
-  return readiness_.WaitReadable();
+  return readiness_->WaitReadable();
 }
 
 Waiter Socket::WaitWritable() {
-  if (std::exchange(written_bytes_, 0) >= kMaxBytesPerTurn) return reactor_.Yield();
-  return readiness_.WaitWritable();
+  if (std::exchange(written_bytes_, 0) >= kMaxBytesPerTurn) return reactor_->Yield();
+  return readiness_->WaitWritable();
 }
 
 ssize_t Socket::TryRead(MutableByteView buffer) {
-  if (readiness_.is_drained() || read_bytes_ >= kMaxBytesPerTurn) {
+  if (readiness_->is_drained() || read_bytes_ >= kMaxBytesPerTurn) {
     errno = EAGAIN;
     return -1;
   }
   const ssize_t size = recv(descriptor(), buffer.data(), buffer.size(), 0);
   if (size > 0) read_bytes_ += size;
   const bool is_short = size > 0 && std::cmp_less(size, buffer.size());
-  if (is_short || (size < 0 && errno == EAGAIN)) readiness_.MarkDrained();
+  if (is_short || (size < 0 && errno == EAGAIN)) readiness_->MarkDrained();
   return size;
 }
 
@@ -116,8 +130,7 @@ Task<Status> Socket::WriteParts(std::span<const ByteView> parts, int flags) {
   co_return Status{};
 }
 
-Task<Status> Socket::WriteZeroCopy(std::span<const ByteView> parts, ResidentFileRange range) {
-  if (Status status = co_await WriteParts(parts, MSG_MORE); !status) co_return status;
+Task<Status> Socket::WriteZeroCopy(ResidentFileRange range) {
   BlockSigpipeOnThread();
   auto offset = static_cast<off_t>(range.offset);
   while (range.size > 0) {

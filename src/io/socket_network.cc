@@ -35,7 +35,7 @@ constexpr Duration kRetryDelay = 20ms;
 constexpr size_t kMaxResolverThreadCount = 4;
 
 // On a saturated link, BBR starves a connection that has so far carried only small messages; see
-// journal/restart-herd.md. Any other system default is kept. Reno is allowed to every user.
+// journal/design/restart-herd.md. Any other system default is kept. Reno is allowed to every user.
 void ReplaceBbr(int descriptor) {
   std::array<char, 16> current{};
   socklen_t size = current.size() - 1;
@@ -144,6 +144,7 @@ class SocketListener final : public Listener {
             record_buffers_,
             {.is_server = true,
              .tls = options_.security.tls,
+             .encrypt_payloads = options_.security.encrypt_payloads,
              .shared_descriptor = options_.shared_descriptor});
       }
       if (errno == EAGAIN) {
@@ -179,8 +180,9 @@ class SocketNetwork final : public Network {
     auto socket = co_await ConnectAddress(address, options);
     if (!socket) co_return std::unexpected(socket.error());
     (*socket)->HoldSlot(std::move(slot));
-    auto stream =
-        MakeSocketStream(std::move(*socket), record_buffers_, {.tls = std::move(security.tls)});
+    auto stream = MakeSocketStream(
+        std::move(*socket), record_buffers_,
+        {.tls = std::move(security.tls), .encrypt_payloads = security.encrypt_payloads});
     if (const Status status = co_await stream->Handshake(); !status) {
       co_return std::unexpected(status.error());
     }
@@ -196,6 +198,10 @@ class SocketNetwork final : public Network {
       return MakeSystemError(errno, context);
     return std::make_unique<SocketListener>(reactor_, clock_, record_buffers_, std::move(*socket),
                                             std::move(options));
+  }
+
+  void AttachStream(Stream& stream) override {
+    AttachSocketStream(stream, reactor_, record_buffers_);
   }
 
   [[nodiscard]] double GetConnectionLoad() const override { return GetConnectionSlotUsage(); }
@@ -252,7 +258,8 @@ class SocketNetwork final : public Network {
     while ((error_number = StartConnect(descriptor.get(), endpoint)) == EAGAIN) {
       co_await clock_.Sleep(kRetryDelay);
     }
-    auto socket = std::make_unique<Socket>(reactor_, std::move(descriptor), address);
+    auto socket =
+        std::make_unique<Socket>(reactor_, std::move(descriptor), address, /*is_outgoing=*/true);
     if (error_number == EINPROGRESS) {
       co_await socket->WaitWritable();
       socklen_t size = sizeof(error_number);

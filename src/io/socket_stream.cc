@@ -1,6 +1,5 @@
 #include "io/socket_stream.h"
 
-#include <poll.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -34,7 +33,7 @@ class SocketStream final : public Stream {
  public:
   SocketStream(std::unique_ptr<Socket> socket, RecordBufferPool& record_buffers,
                SocketStreamOptions options)
-      : socket_(std::move(socket)), record_buffers_(record_buffers), options_(std::move(options)) {
+      : socket_(std::move(socket)), record_buffers_(&record_buffers), options_(std::move(options)) {
     peer_.address = socket_->address();
     if (options_.tls) CreateTlsSession(socket_->address());
   }
@@ -59,16 +58,28 @@ class SocketStream final : public Stream {
   [[nodiscard]] bool SupportsZeroCopy() const override { return !tls_; }
 
   Task<Status> WriteZeroCopy(std::span<const ByteView> parts, ResidentFileRange range) override {
-    return tls_ ? Stream::WriteZeroCopy(parts, range) : socket_->WriteZeroCopy(parts, range);
+    if (tls_ && options_.encrypt_payloads) co_return co_await Stream::WriteZeroCopy(parts, range);
+    if (Status status = co_await WritePayloadHeader(parts); !status) co_return status;
+    co_return co_await socket_->WriteZeroCopy(range);
+  }
+
+  [[nodiscard]] bool AllowsUnencryptedPayloads() const override {
+    return tls_ && !options_.encrypt_payloads;
+  }
+
+  Task<Status> WriteUnencrypted(std::span<const ByteView> parts, ByteView payload) override {
+    if (Status status = co_await WritePayloadHeader(parts); !status) co_return status;
+    co_return co_await socket_->WriteParts({&payload, 1});
+  }
+
+  Task<Result<size_t>> ReadUnencrypted(MutableByteView buffer) override {
+    return tls_ ? tls_->ReadUnencrypted(buffer) : ReadExpected(buffer);
   }
 
   Task<Status> Handshake() override {
     if (tls_) {
       // A client that gave up while it waited in the listen backlog costs no signature.
-      if (pollfd closed{socket_->descriptor(), POLLRDHUP};
-          options_.is_server && poll(&closed, 1, 0) > 0) {
-        co_return MakeClosedError();
-      }
+      if (options_.is_server && IsClosed()) co_return MakeClosedError();
       if (Status status = co_await tls_->Handshake(peer_); !status) co_return status;
     }
     if (!IsUnix()) co_return Status{};
@@ -85,17 +96,36 @@ class SocketStream final : public Stream {
 
   Task<Status> StartTls(Security security, Address server_address) override {
     options_.tls = std::move(security.tls);
+    options_.encrypt_payloads = security.encrypt_payloads;
     CreateTlsSession(server_address);
     return Handshake();
   }
 
   [[nodiscard]] const PeerIdentity& peer() const override { return peer_; }
 
+  void DetachFromThread() override {
+    socket_->Detach();
+    if (tls_) tls_->Detach();
+  }
+
+  void AttachToThread(Reactor& reactor, RecordBufferPool& record_buffers) {
+    socket_->Attach(reactor);
+    record_buffers_ = &record_buffers;
+    if (tls_) tls_->Attach(record_buffers);
+  }
+
+  [[nodiscard]] bool IsClosed() const override { return socket_->IsClosed(); }
+
  private:
   [[nodiscard]] bool IsUnix() const { return peer_.address.starts_with(kUnixAddressPrefix); }
 
+  // The bytes share a packet with the payload that follows.
+  Task<Status> WritePayloadHeader(std::span<const ByteView> parts) {
+    return tls_ ? tls_->WriteParts(parts, MSG_MORE) : socket_->WriteParts(parts, MSG_MORE);
+  }
+
   void CreateTlsSession(const Address& peer_address) {
-    tls_.emplace(*options_.tls, *socket_, record_buffers_, options_.is_server, peer_address);
+    tls_.emplace(*options_.tls, *socket_, *record_buffers_, options_.is_server, peer_address);
   }
 
   Status SendGreeting() {
@@ -141,7 +171,7 @@ class SocketStream final : public Stream {
   }
 
   std::unique_ptr<Socket> socket_;
-  RecordBufferPool& record_buffers_;
+  RecordBufferPool* record_buffers_;
   SocketStreamOptions options_;
   std::optional<TlsSession> tls_;
   PeerIdentity peer_;
@@ -153,6 +183,10 @@ std::unique_ptr<Stream> MakeSocketStream(std::unique_ptr<Socket> socket,
                                          RecordBufferPool& record_buffers,
                                          SocketStreamOptions options) {
   return std::make_unique<SocketStream>(std::move(socket), record_buffers, std::move(options));
+}
+
+void AttachSocketStream(Stream& stream, Reactor& reactor, RecordBufferPool& record_buffers) {
+  dynamic_cast<SocketStream&>(stream).AttachToThread(reactor, record_buffers);
 }
 
 }  // namespace tidepool

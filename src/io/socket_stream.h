@@ -11,6 +11,7 @@ namespace tidepool {
 struct SocketStreamOptions {
   bool is_server = false;
   std::shared_ptr<const TlsContext> tls;
+  bool encrypt_payloads = true;
   std::shared_ptr<const FileDescriptor> shared_descriptor;
 };
 
@@ -18,5 +19,8 @@ struct SocketStreamOptions {
 std::unique_ptr<Stream> MakeSocketStream(std::unique_ptr<Socket> socket,
                                          RecordBufferPool& record_buffers,
                                          SocketStreamOptions options);
+
+// Implements Network::AttachStream() for a result of MakeSocketStream().
+void AttachSocketStream(Stream& stream, Reactor& reactor, RecordBufferPool& record_buffers);
 
 }  // namespace tidepool

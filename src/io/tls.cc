@@ -121,7 +121,7 @@ TlsContext::TlsContext(bool checks_host_name, uint64_t max_bytes_per_key)
   SSL_CTX_set_ciphersuites(get(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
   // Every protocol above TLS delimits its messages, so a missing close_notify hides no truncation.
   SSL_CTX_set_options(get(), SSL_OP_IGNORE_UNEXPECTED_EOF | SSL_OP_NO_RENEGOTIATION);
-  SSL_CTX_set_mode(get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_mode(get(), SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_num_tickets(get(), 0);
 }
 
@@ -162,7 +162,7 @@ const BIO_METHOD* TlsSession::GetBioMethod() {
 TlsSession::TlsSession(const TlsContext& context, Socket& socket, RecordBufferPool& buffers,
                        bool is_server, const Address& peer_address)
     : socket_(socket),
-      buffers_(buffers),
+      buffers_(&buffers),
       max_bytes_per_key_(context.max_bytes_per_key()),
       ssl_(CallOpenSsl(SSL_new, context.get()), [](SSL* ssl) { CallOpenSsl(SSL_free, ssl); }) {
   const OpenSslGuard guard;
@@ -205,41 +205,60 @@ Task<Status> TlsSession::Handshake(PeerIdentity& peer) {
     ReadSubject(*certificate, peer);
   }
   is_established_ = true;
+  ReleaseBuffers();
   co_return Status{};
 }
 
 Task<Result<size_t>> TlsSession::ReadSome(MutableByteView buffer, size_t expected_size) {
   size_t total_size = 0;
-  while (read_status_ && total_size < buffer.size()) {
-    const MutableByteView rest = buffer.subspan(total_size);
-    size_t size = 0;
-    const int ssl_error = RunSslOperation(SSL_read_ex, ssl_.get(), rest.data(), rest.size(), &size);
-    if (ssl_error == SSL_ERROR_NONE) {
-      total_size += size;
-      partial_record_size_ = 0;
-      // A short record ends a part, and the caller may have another destination for the next.
-      if (size < kGatherSize) break;
-      continue;
-    }
-    if (ssl_error == SSL_ERROR_ZERO_RETURN) break;
+  while (read_status_) {
+    const int ssl_error = DecryptRecords(buffer, total_size);
+    if (ssl_error == SSL_ERROR_NONE || ssl_error == SSL_ERROR_ZERO_RETURN) break;
     if (ssl_error != SSL_ERROR_WANT_READ) read_status_ = MakeTlsError(ssl_error);
     if (!read_status_ || total_size > 0) break;
+    if (expected_size == 1) ReleaseBuffers();
     // Records are longer than their plaintext, so at least this many bytes are still to come.
     co_await socket_.WaitReadable(expected_size -
                                   std::min(partial_record_size_, expected_size - 1));
-    ERR_clear_error();
   }
   if (total_size == 0 && !read_status_) co_return std::unexpected(read_status_.error());
   co_return total_size;
 }
 
+// One guard covers all records, because its atomic operations would wait for each record's stores.
+int TlsSession::DecryptRecords(MutableByteView buffer, size_t& total_size) {
+  const OpenSslGuard guard;
+  ERR_clear_error();
+  while (total_size < buffer.size()) {
+    size_t size = 0;
+    if (SSL_read_ex(ssl_.get(), &buffer[total_size], buffer.size() - total_size, &size) != 1) {
+      return SSL_get_error(ssl_.get(), 0);
+    }
+    total_size += size;
+    partial_record_size_ = 0;
+    // A short record ends a part, and the caller may have another destination for the next.
+    if (size < kGatherSize) break;
+    expects_unencrypted_bytes_ = false;
+  }
+  return SSL_ERROR_NONE;
+}
+
+Task<Result<size_t>> TlsSession::ReadUnencrypted(MutableByteView buffer) {
+  expects_unencrypted_bytes_ = true;
+  if (unread_records_.empty()) co_return co_await socket_.ReadSome(buffer, buffer.size());
+  co_return ReceiveRecords(buffer);
+}
+
 // OpenSSL's own read-ahead moves all buffered records to the front of its buffer after each record.
 ssize_t TlsSession::ReceiveRecords(MutableByteView output) {
   if (unread_records_.empty()) {
-    RecordBufferPool::Lease buffer = is_established_ ? buffers_.TryAcquire() : nullptr;
+    RecordBufferPool::Lease buffer = is_established_ ? buffers_->TryAcquire() : nullptr;
     if (!buffer) return socket_.TryRead(output);
     ssize_t size = 0;
-    buffer->resize_and_overwrite(RecordBufferPool::kBufferSize, [&](char* data, size_t capacity) {
+    // Reading ahead into an unencrypted payload would copy it twice.
+    const size_t max_size =
+        expects_unencrypted_bytes_ ? kGatherSize : RecordBufferPool::kBufferSize;
+    buffer->resize_and_overwrite(max_size, [&](char* data, size_t capacity) {
       size = socket_.TryRead(std::as_writable_bytes(std::span(data, capacity)));
       return std::max<ssize_t>(size, 0);
     });
@@ -250,19 +269,30 @@ ssize_t TlsSession::ReceiveRecords(MutableByteView output) {
   const ByteView bytes = unread_records_.first(std::min(output.size(), unread_records_.size()));
   std::ranges::copy(bytes, output.data());
   unread_records_ = unread_records_.subspan(bytes.size());
-  if (unread_records_.empty()) received_records_.reset();
+  if (unread_records_.empty()) {
+    received_records_.reset();
+    std::string().swap(detached_records_);
+  }
   return std::ssize(bytes);
 }
 
-Task<Status> TlsSession::WriteParts(std::span<const ByteView> parts) {
+void TlsSession::Detach() {
+  if (!received_records_) return;
+  detached_records_ = AsString(unread_records_);
+  unread_records_ = AsBytes(detached_records_);
+  received_records_.reset();
+}
+
+Task<Status> TlsSession::WriteParts(std::span<const ByteView> parts, int flags) {
   boost::container::small_vector<ByteView, 12> part_list(parts.begin(), parts.end());
   Status status;
   for (std::span rest(part_list.data(), part_list.size()); status && !rest.empty();) {
-    const RecordBufferPool::Lease buffer = buffers_.TryAcquire();
+    const RecordBufferPool::Lease buffer = buffers_->TryAcquire();
     std::string single_record;
     std::string& batch = buffer ? *buffer : single_record;
     status = EncryptBatch(rest, buffer ? kRecordSize : kUnpooledRecordSize, batch);
-    if (status) status = co_await SendRecords(batch);
+    if (rest.empty() || !buffer) ReleaseBuffers();
+    if (status) status = co_await SendRecords(batch, flags);
   }
   co_return status;
 }
@@ -288,6 +318,10 @@ Status TlsSession::EncryptBatch(std::span<ByteView>& parts, size_t record_size,
   return {};
 }
 
+// An idle connection then holds no record buffers. SSL_MODE_RELEASE_BUFFERS would allocate and free
+// one for each record. It has no effect while a record is partly read.
+void TlsSession::ReleaseBuffers() { CallOpenSsl(SSL_free_buffers, ssl_.get()); }
+
 Status TlsSession::ReserveKeyUsage(size_t size) {
   if (size == 0) return {};
   // A record encrypts its content type, the padding of its last block and one block for its tag.
@@ -303,9 +337,9 @@ Status TlsSession::ReserveKeyUsage(size_t size) {
   return {};
 }
 
-Task<Status> TlsSession::SendRecords(const std::string& records) {
+Task<Status> TlsSession::SendRecords(const std::string& records, int flags) {
   const ByteView bytes = AsBytes(records);
-  co_return co_await socket_.WriteParts({&bytes, 1});
+  co_return co_await socket_.WriteParts({&bytes, 1}, flags);
 }
 
 std::unexpected<Error> TlsSession::MakeTlsError(int ssl_error) {

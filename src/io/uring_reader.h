@@ -11,7 +11,7 @@
 namespace tidepool {
 
 // Runs direct reads through io_uring on the event loop's thread, which saves the two thread
-// switches of a worker. See journal/io-model.md. Internal to src/io.
+// switches of a worker. See journal/design/io-model.md. Internal to src/io.
 class UringReader {
  public:
   // The ring is created on first use. `reactor` must outlive the reader.

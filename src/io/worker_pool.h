@@ -1,7 +1,10 @@
 #pragma once
 
-#include <boost/asio/io_context.hpp>
+#include <algorithm>
+#include <boost/interprocess/sync/interprocess_semaphore.hpp>
+#include <deque>
 #include <functional>
+#include <mutex>
 #include <thread>
 #include <vector>
 
@@ -16,18 +19,28 @@ class WorkerPool {
  public:
   WorkerPool(Reactor& reactor, size_t max_thread_count)
       : reactor_(reactor), max_thread_count_(max_thread_count) {}
-  ~WorkerPool() { queue_.stop(); }
+  ~WorkerPool();
 
   // See Runtime::RunOnWorker.
   Task<> RunFunction(std::move_only_function<void()> function);
+  void RaiseMaxThreadCount(size_t count) { max_thread_count_ = std::max(max_thread_count_, count); }
 
  private:
+  using Function = std::move_only_function<void()>;
+
   void StartThread();
+  // Blocks until a function is queued. Returns an empty one during the pool's destruction.
+  Function TakeFunction();
 
   Reactor& reactor_;
   size_t max_thread_count_;
   size_t job_count_ = 0;
-  boost::asio::io_context queue_;
+  std::mutex mutex_;  // Guards `queue_` and `is_stopping_`.
+  std::deque<Function> queue_;
+  bool is_stopping_ = false;
+  // Not a condition variable: glibc's signal can wait until the threads that it woke earlier have
+  // run, which blocks the event loop when no core is idle. See journal/design/worker-wake-ups.md.
+  boost::interprocess::interprocess_semaphore semaphore_{0};
   std::vector<std::jthread> threads_;
 };
 

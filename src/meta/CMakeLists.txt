@@ -1,3 +1,3 @@
 tidepool_add_module(meta
-  DEPENDS tidepool_control tidepool_source tidepool_http nlohmann_json::nlohmann_json
+  DEPENDS tidepool_control tidepool_source tidepool_stalls tidepool_http nlohmann_json::nlohmann_json
   TEST_DEPENDS tidepool_sim tidepool_source_server)

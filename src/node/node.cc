@@ -13,6 +13,7 @@
 #include "node/shard_runner.h"
 #include "node/source_monitor.h"
 #include "rpc/server_roles.h"
+#include "snapshot/node/snapshot_agent.h"
 
 namespace tidepool {
 namespace {
@@ -71,6 +72,7 @@ Task<Result<std::unique_ptr<Node>>> Node::Start(Runtime& runtime, NodeConfig con
   std::unique_ptr<Node> node(new Node(runtime));
   Status status = node->CreateContext(std::move(config), environment.event_loop != nullptr);
   if (status) status = co_await node->StartShards(environment.event_loop);
+  if (status) node->StartSnapshotAgent(environment.event_loop);
   if (status) status = co_await node->StartAgent(environment.processes);
   if (status) status = co_await node->ListenLocally();
   if (status) status = node->ServeMetrics();
@@ -93,6 +95,10 @@ Status Node::CreateContext(NodeConfig config, bool is_threaded) {
   context_->arena = std::move(*arena);
 
   if (config.name.empty()) config.name = GetHostName();
+  context_->peer_connections = std::make_unique<RpcConnectionPool>(
+      runtime_.clock(), config.name, shard_count, config.read.max_connections);
+  tasks_.Spawn(context_->peer_connections->RunCleanup(runtime_.clock()));
+
   member_ = {.name = config.name, .role = config.role, .rack = config.rack, .capacity = capacity};
   context_->config = std::move(config);
   return {};
@@ -107,6 +113,29 @@ Task<Status> Node::StartShards(EventLoop* event_loop) {
   const Status status = co_await CallShards(shards_, &NodeShard::Start);
   for (const auto& runner : shards_) member_.addresses.Append(runner->shard().advertised_address());
   co_return status;
+}
+
+// The first shard runs on this thread.
+void Node::StartSnapshotAgent(EventLoop* event_loop) {
+  const NodeConfig& config = context_->config;
+  snapshots_ = std::make_unique<SnapshotAgent>(
+      runtime_, SnapshotAgentOptions{.node_name = config.name,
+                                     .metadata = config.metadata,
+                                     .socket = config.socket,
+                                     .socket_mode = config.socket_mode,
+                                     .memory_limit = config.snapshot_memory,
+                                     .source = config.source,
+                                     .security = context_->security,
+                                     .loop = event_loop});
+  shards_.front()->Post([this](NodeShard& shard) {
+    snapshots_->RegisterMethods(shard.peer_server(), shard.local_server());
+  });
+  for (const auto& runner : shards_) {
+    runner->Post([&pieces = snapshots_->pieces()](NodeShard& shard) {
+      pieces.RegisterMethods(shard.peer_server());
+      pieces.RegisterMethods(shard.local_server());
+    });
+  }
 }
 
 Task<Status> Node::StartAgent(const ProcessTable* processes) {
@@ -137,14 +166,19 @@ Task<Status> Node::StartAgent(const ProcessTable* processes) {
   auto agent = co_await HostAgent::Start(runtime_, *control_rpc_, std::move(options));
   if (!agent) co_return std::unexpected(agent.error());
   agent_ = std::move(*agent);
+  delay_reporter_ = std::make_unique<DelayReporter>(
+      runtime_.clock(), *control_rpc_, context_->activity.delays(),
+      DelayReporter::Options{.metadata = config.metadata, .host = member_.name});
   ApplyMembers(agent_->GetMembers());
   co_return {};
 }
 
 // The first shard listens last, so a client that reaches it finds all the others.
 Task<Status> Node::ListenLocally() {
-  shards_.front()->Post(
-      [this](NodeShard& shard) { agent_->RegisterMethods(shard.local_server()); });
+  shards_.front()->Post([this](NodeShard& shard) {
+    agent_->RegisterMethods(shard.local_server());
+    delay_reporter_->ServeClients(shard.local_server());
+  });
   for (const auto& runner : shards_ | std::views::reverse) {
     const Status status = co_await runner->Call(
         [](NodeShard& shard) -> Task<Status> { co_return shard.ListenLocally(); });
@@ -172,6 +206,7 @@ Status Node::CheckReadiness() const {
 }
 
 void Node::ApplyMembers(const MemberListPtr& members) {
+  snapshots_->SetMembers(members);
   source_monitor_->SetNodeCount(members->members.size());
   placement_ = std::make_shared<const Placement>(members);
   const TierShare share = ComputeTierShare(member_, *members);
@@ -186,6 +221,7 @@ Task<> Node::WaitUntilJoined() { return agent_->WaitUntilJoined(); }
 
 Task<> Node::Drain() {
   is_draining_ = true;
+  snapshots_->DetachRanks();
   co_await agent_->Leave();
   const Status status = co_await CallShards(shards_, &NodeShard::Drain);
   if (!status) LogWarning("cannot save the flash index", {{"error", status.error().message}});
@@ -197,12 +233,16 @@ void Node::WriteMetrics(MetricsWriter& writer) const {
   WriteReadMetrics(writer, context_->read_stats);
   writer.AddGauge("tidepool_node_members", "Available members in this node's list.",
                   std::ranges::count_if(placement_->member_list().members, &Member::is_available));
+  writer.AddGauge("tidepool_node_peer_connections",
+                  "Connections that this node has opened to others.",
+                  context_->peer_connections->GetConnectionCount());
   const CacheConfig& cache = context_->config.cache;
   for (const auto& [tier, size] :
        {std::pair("memory", cache.memory_size), {"flash", cache.flash_size}}) {
     writer.AddGauge("tidepool_cache_capacity_bytes", "Configured cache size.", size,
                     {{"tier", tier}});
   }
+  snapshots_->WriteMetrics(writer);
   for (const auto& runner : shards_) runner->shard().WriteMetrics(writer);
 }
 

@@ -10,6 +10,7 @@
 #include "node/node_config.h"
 #include "read/read_stats.h"
 #include "read/routing/placement.h"
+#include "stalls/delay_reporter.h"
 
 namespace tidepool {
 
@@ -17,6 +18,7 @@ class EventLoop;
 class HostAgent;
 class RpcClient;
 class ShardRunner;
+class SnapshotAgent;
 class SourceMonitor;
 struct NodeContext;
 
@@ -51,6 +53,7 @@ class Node {
 
   Status CreateContext(NodeConfig config, bool is_threaded);
   Task<Status> StartShards(EventLoop* event_loop);
+  void StartSnapshotAgent(EventLoop* event_loop);
   Task<Status> StartAgent(const ProcessTable* processes);
   Status ServeMetrics();
   Task<Status> ListenLocally();
@@ -63,7 +66,9 @@ class Node {
   PlacementPtr placement_ = std::make_shared<const Placement>();
   std::unique_ptr<RpcClient> control_rpc_;
   std::unique_ptr<SourceMonitor> source_monitor_;
+  std::unique_ptr<SnapshotAgent> snapshots_;
   std::unique_ptr<HostAgent> agent_;
+  std::unique_ptr<DelayReporter> delay_reporter_;
   std::vector<std::unique_ptr<ShardRunner>> shards_;
   bool is_draining_ = false;
   TaskGroup tasks_;

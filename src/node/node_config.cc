@@ -52,6 +52,7 @@ NodeConfig ParseNodeConfig(ConfigTable& table) {
   config.cache = table.ParseTable("cache", [&](ConfigTable& cache) {
     return ParseCacheConfig(cache, GetDefaultMemorySize(config.role, ReadResourceLimits()));
   });
+  config.snapshot_memory = table.GetSize("snapshot_memory", config.cache.memory_size);
   config.read = table.ParseTable("read", ParseReadEngineConfig);
   config.source = table.ParseTable("source", ParseSourceConfig);
   config.security = table.ParseTable("security", ParseSecurityConfig);

@@ -45,6 +45,9 @@ struct NodeConfig {
   // How long a shutdown waits for requests in progress.
   Duration drain_timeout = 5s;
 
+  // The most memory that snapshots use, besides the cache. The key defaults to cache.memory_size.
+  uint64_t snapshot_memory = 0;
+
   CacheConfig cache;
   ReadEngineConfig read;
   SourceConfig source;

@@ -5,15 +5,19 @@
 #include <utility>
 
 #include "base/log.h"
+#include "base/resource_limits.h"
 #include "io/local_address.h"
 #include "node/node_address.h"
+#include "snapshot/part/piece_fetcher.h"
 
 namespace tidepool {
 namespace {
 
-// On a host with one core, allocating the arena beside a restore slows it by a quarter. A node
-// therefore waits for its memory, but not for as long as a large one takes.
+// On a host with one core, allocating the arena beside a restore slows it by a quarter. A node with
+// few cores therefore waits for its memory, but not for as long as a large one takes. With more
+// cores, the wait would only delay the first step of a job on a spare host.
 constexpr Duration kMaxPopulationWait = 5s;
+constexpr size_t kMinCoresForBackgroundPopulation = 8;
 
 // Peers that stop reading can keep at most an eighth of a shard's pages from being reused.
 ZeroCopyMemory GetZeroCopyMemory(const Arena& arena) {
@@ -34,8 +38,10 @@ NodeShard::NodeShard(Runtime& runtime, NodeContext& context, uint32_t index)
               .flash_device = context.flash_device}),
       rpc_(runtime, context.security,
            {.max_connection_count = context.config.read.max_connections,
-            .is_optional = [](const Address&) { return true; }}),
-      peer_server_(runtime, {.zero_copy_memory = GetZeroCopyMemory(*context.arena)}),
+            .is_optional = [](const Address&) { return true; },
+            .pool = context.peer_connections.get()}),
+      peer_server_(runtime, {.zero_copy_memory = GetZeroCopyMemory(*context.arena),
+                             .group = &context.peer_servers}),
       local_server_(runtime) {}
 
 Task<Status> NodeShard::Start() {
@@ -57,7 +63,8 @@ Task<Status> NodeShard::Start() {
     });
     Clock& clock = runtime_.clock();
     const TimePoint deadline = clock.Now() + kMaxPopulationWait;
-    while (!*is_populated && clock.Now() < deadline) co_await clock.Sleep(10ms);
+    const bool should_wait = ReadResourceLimits().core_count < kMinCoresForBackgroundPopulation;
+    while (should_wait && !*is_populated && clock.Now() < deadline) co_await clock.Sleep(10ms);
   }
   CreateEngine();
   co_return ListenForPeers();
@@ -66,15 +73,20 @@ Task<Status> NodeShard::Start() {
 void NodeShard::CreateEngine() {
   ReadEngineConfig config = context_.config.read;
   config.peer_bandwidth /= context_.arena->shard_count();
-  engine_ = std::make_unique<ReadEngine>(runtime_, config,
-                                         ReadEngineDependencies{.rpc = rpc_,
-                                                                .source = *source_,
-                                                                .stats = context_.read_stats,
-                                                                .cache = &cache_,
-                                                                .node_name = context_.config.name,
-                                                                .role = context_.config.role,
-                                                                .activity = &context_.activity,
-                                                                .shard_index = index_});
+  engine_ = std::make_unique<ReadEngine>(
+      runtime_, config,
+      ReadEngineDependencies{.rpc = rpc_,
+                             .source = *source_,
+                             .stats = context_.read_stats,
+                             .cache = &cache_,
+                             .node_name = context_.config.name,
+                             .role = context_.config.role,
+                             .activity = &context_.activity,
+                             .shard_index = index_,
+                             .shard_count = context_.arena->shard_count()});
+  engine_->SetSnapshotSource(PieceFetcher::MakeEngineSource(std::make_shared<PieceFetcher>(
+      runtime_.clock(), rpc_,
+      PieceFetcher::Options{.get_members = [this] { return &placement_->member_list(); }})));
   engine_->RegisterMethods(peer_server_);
   engine_->RegisterMethods(local_server_);
 }
@@ -100,6 +112,7 @@ Status NodeShard::ListenLocally() {
 }
 
 void NodeShard::SetPlacement(PlacementPtr placement, TierShare share) {
+  placement_ = placement;
   engine_->SetPlacement(std::move(placement));
   share.owned_fraction /= context_.arena->shard_count();
   cache_.SetTierShare(share);

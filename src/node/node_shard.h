@@ -9,6 +9,7 @@
 #include "read/activity.h"
 #include "read/read_engine.h"
 #include "rpc/rpc_client.h"
+#include "rpc/rpc_connection_pool.h"
 #include "rpc/rpc_server.h"
 #include "source/source_store.h"
 
@@ -20,6 +21,8 @@ struct NodeContext {
   Security security;
   std::shared_ptr<Arena> arena;
   std::shared_ptr<FlashDevice> flash_device = std::make_shared<FlashDevice>();
+  std::unique_ptr<RpcConnectionPool> peer_connections;
+  ServerGroup peer_servers;
   ReadStats read_stats;
   ActivityRecorder activity{&read_stats.source_received_bytes};
 };
@@ -41,6 +44,7 @@ class NodeShard {
   // Finishes running calls and pending flash writes, each within the drain timeout.
   Task<Status> Drain();
 
+  [[nodiscard]] RpcServer& peer_server() { return peer_server_; }
   [[nodiscard]] RpcServer& local_server() { return local_server_; }
   [[nodiscard]] const Address& advertised_address() const { return advertised_address_; }
   void WriteMetrics(MetricsWriter& writer) const;
@@ -56,6 +60,7 @@ class NodeShard {
   ChunkCache cache_;
   std::unique_ptr<SourceStore> source_;
   RpcClient rpc_;
+  PlacementPtr placement_ = std::make_shared<const Placement>();
   std::unique_ptr<ReadEngine> engine_;
   RpcServer peer_server_;
   RpcServer local_server_;

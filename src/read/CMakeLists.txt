@@ -7,4 +7,6 @@ if(TIDEPOOL_BUILD_TESTS)
     testing/epochs.cc testing/read_cluster.cc testing/workloads.cc)
   target_link_libraries(tidepool_read_testing
     PUBLIC tidepool_read tidepool_sim tidepool_source_server)
+  set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES
+    ${CMAKE_CURRENT_SOURCE_DIR}/test_properties.cmake)
 endif()

@@ -13,11 +13,22 @@ namespace {
 constexpr Duration kIntervalLength = 5s;
 constexpr Duration kHistoryLength = 60s;
 constexpr size_t kMaxStallCount = 8;
+constexpr Duration kMinReportedQueueAge = 1s;
+
+void RecordLateFetch(DelayBuffer& delays, TimePoint now, Tier tier, std::string_view server,
+                     Duration latency) {
+  delays.AddDelay({{.kind = wire::DelayKind::Fetch,
+                    .server = std::string(server),
+                    .tier = std::to_underlying(tier)},
+                   now - latency,
+                   now});
+}
 
 }  // namespace
 
 void ActivityRecorder::RecordRead(TimePoint now, Tier tier, std::string_view server,
                                   uint64_t byte_count, Duration latency) {
+  if (latency >= kMinRecordedDelay) RecordLateFetch(delays_, now, tier, server, latency);
   const std::scoped_lock lock(mutex_);
   Interval& interval = AdvanceIntervals(now);
   interval.tier_bytes[std::to_underlying(tier)] += byte_count;
@@ -40,7 +51,12 @@ void ActivityRecorder::RecordPrefetch(TimePoint now, Tier tier, uint64_t byte_co
   change_count_.Add();
 }
 
-void ActivityRecorder::RecordStall(TimePoint now, std::string_view peer, Duration duration) {
+void ActivityRecorder::RecordStall(TimePoint now, std::string_view peer, Duration duration,
+                                   bool is_silent) {
+  if (is_silent) {
+    delays_.AddDelay(
+        {{.kind = wire::DelayKind::Silence, .server = std::string(peer)}, now - duration, now});
+  }
   const std::scoped_lock lock(mutex_);
   MergeStall(AdvanceIntervals(now).stalls, {Tier::kPeer, std::string(peer), duration, now});
   change_count_.Add();
@@ -78,6 +94,8 @@ std::string ActivityRecorder::Serialize(TimePoint now) {
     activity.source_queue_age_ns = age.count();
     // A read that is cancelled or only prefetched leaves no other trace of its wait.
     MergeStall(current.stalls, {Tier::kSource, "", age, now});
+    if (age >= kMinReportedQueueAge)
+      delays_.AddDelay({{.kind = wire::DelayKind::SourceQueue}, now - age, now});
   }
   activity.tier_bytes_per_second.resize(kTiers.size());
   activity.tier_waiting_reads.resize(kTiers.size());

@@ -11,6 +11,7 @@
 
 #include "base/metrics.h"
 #include "base/time.h"
+#include "read/delay_buffer.h"
 #include "read/tier.h"
 
 namespace tidepool {
@@ -35,8 +36,8 @@ class ActivityRecorder {
   // Records the first read of bytes that were loaded from `tier` before it needed them.
   void RecordPrefetch(TimePoint now, Tier tier, uint64_t byte_count);
 
-  // Records that `peer` has made no progress for `duration`.
-  void RecordStall(TimePoint now, std::string_view peer, Duration duration);
+  // Records that `peer` has made no progress for `duration`. With `is_silent`, it has sent nothing.
+  void RecordStall(TimePoint now, std::string_view peer, Duration duration, bool is_silent = true);
 
   // Counts a source read as queued until the result is destroyed, which must precede this object's
   // destruction.
@@ -48,6 +49,9 @@ class ActivityRecorder {
 
   // Returns a serialized wire::Activity.
   [[nodiscard]] std::string Serialize(TimePoint now);
+
+  // The late reads and stalls since the last report to `tidepool stalls`.
+  DelayBuffer& delays() { return delays_; }
 
  private:
   struct Delay {
@@ -76,6 +80,7 @@ class ActivityRecorder {
 
   const Counter* source_bytes_;
   Counter change_count_;
+  DelayBuffer delays_;
   std::mutex mutex_;
   uint64_t recorded_source_bytes_ = 0;
   std::list<Interval> intervals_;            // Oldest first.

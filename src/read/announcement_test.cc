@@ -11,7 +11,8 @@ class AnnouncementTest : public ReadFixture {
     std::vector<Announcement> announcements;
     for (const ChunkPtr& chunk : chunks_) {
       for (uint32_t block = 0; block < kBlocksPerChunk; block += stride) {
-        announcements.push_back({chunk, ToBlockMask({block, block + 1}), GetUrgency(lead_time)});
+        announcements.push_back(
+            {chunk, ToBlockMask({block, block + 1}), GetSchedulingParameters(lead_time)});
       }
     }
     GetReader().client->engine.Announce(announcements);
@@ -20,12 +21,13 @@ class AnnouncementTest : public ReadFixture {
   void AnnounceChunks(std::span<const ChunkPtr> chunks, Duration lead_time) {
     std::vector<Announcement> announcements;
     for (const ChunkPtr& chunk : chunks) {
-      announcements.push_back({chunk, ~BlockMask{0}, GetUrgency(lead_time)});
+      announcements.push_back({chunk, ~BlockMask{0}, GetSchedulingParameters(lead_time)});
     }
     GetReader().client->engine.Announce(announcements);
   }
 
-  Urgency GetUrgency(Duration lead_time, Priority priority = Priority::kPrefetch) {
+  SchedulingParameters GetSchedulingParameters(Duration lead_time,
+                                               Priority priority = Priority::kPrefetch) {
     return {.priority = priority, .needed_at = cluster_->clock().Now() + lead_time};
   }
 
@@ -110,13 +112,13 @@ TEST_P(AnnouncementTest, FetchInheritsTheDeadlineOfAReadThatJoinsIt) {
   StartCluster(16 * kMiB, {.regional_count = 0, .source_limits = {.read_rate = 4 * kMiB}});
   for (size_t index = 0; index < chunks_.size(); ++index) {
     faults_.Spawn([this, index]() -> Task<> {
-      std::ignore =
-          co_await cluster_->Read(GetReader(index % 4), chunks_[index], 0, kChunkSize,
-                                  GetUrgency(static_cast<int>(index) * 10ms, Priority::kDemand));
+      std::ignore = co_await cluster_->Read(
+          GetReader(index % 4), chunks_[index], 0, kChunkSize,
+          GetSchedulingParameters(static_cast<int>(index) * 10ms, Priority::kDemand));
     });
   }
   cluster_->simulator().RunFor(300ms);
-  const Urgency earliest = GetUrgency(-1s, Priority::kDemand);
+  const SchedulingParameters earliest = GetSchedulingParameters(-1s, Priority::kDemand);
   EXPECT_LT(MeasureDuration(cluster_->Read(GetReader(5), chunks_.back(), 0, kChunkSize, earliest)),
             1s);
 }

@@ -66,8 +66,9 @@ class FailoverBoundTest : public ReadFixture {
 
   Duration max_latency_{};
 };
-// Each of these seeds has exposed a late timeout. See journal/failover-timeouts.md.
-INSTANTIATE_TEST_SUITE_P(Seeds, FailoverBoundTest, testing::Values(27, 138, 302, 347, 689, 810));
+// Each of these seeds has exposed a late timeout. See journal/design/failover-timeouts.md.
+INSTANTIATE_TEST_SUITE_P(Seeds, FailoverBoundTest,
+                         testing::Values(27, 138, 302, 347, 689, 748, 810));
 
 TEST_P(FailoverBoundTest, EveryReadMeetsTheBound) {
   const size_t host_count = GetParam() % 4 == 0 ? 8 : 4;

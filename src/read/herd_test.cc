@@ -292,6 +292,67 @@ TEST_P(HerdTest, DifferentTreesDoNotDeadlock) {
   }
 }
 
+// A herd of 12 hosts, of which half cannot reach the source but keep reading.
+class IsolatedHalfTest : public ReadFixture {
+ protected:
+  // Returns the duration of the slowest read of the other hosts.
+  Duration MeasureSlowestRead(size_t concurrency, bool declares_group = true) {
+    constexpr size_t kHostCount = 12;
+    const std::set<size_t> isolated_indexes = {0, 1, 4, 5, 7, 11};
+    StartCluster(64 * kMiB,
+                 {.host_count = kHostCount, .link_rates = {kGiB}, .memory_size = 64 * kMiB});
+    auto& hosts = cluster_->hosts();
+    ExpectSuccess(ForEachConcurrently(kHostCount, kHostCount, [&](size_t index) {
+      if (declares_group) DeclareReaderGroup(*cluster_, *chunks_.front(), index);
+      return cluster_->Read(hosts[index], chunks_.front());
+    }));
+    for (const size_t index : isolated_indexes) network().Block("source", hosts[index].member.name);
+    network().Block("source", cluster_->regional().member.name);
+
+    Duration max_duration{};
+    const auto read_chunk = [&](size_t host_index, size_t chunk_index) -> Task<Status> {
+      const TimePoint start_time = cluster_->clock().Now();
+      const Status status = co_await cluster_->Read(hosts[host_index], chunks_[chunk_index]);
+      if (!isolated_indexes.contains(host_index))
+        max_duration = std::max(max_duration, cluster_->clock().Now() - start_time);
+      co_return status;
+    };
+    const auto read_all = [&](size_t host_index) {
+      return ForEachConcurrently(chunks_.size(), concurrency,
+                                 std::bind_front(read_chunk, host_index));
+    };
+    TaskGroup isolated_readers;
+    ExpectSuccess(ForEachConcurrently(kHostCount, kHostCount, [&](size_t index) -> Task<Status> {
+      if (!isolated_indexes.contains(index)) co_return co_await read_all(index);
+      isolated_readers.Spawn([&, index]() -> Task<> { std::ignore = co_await read_all(index); });
+      co_return Status{};
+    }));
+    return max_duration;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, IsolatedHalfTest, testing::Values(1));
+
+// With this seed, an isolated owner is the child of a relay that waits for it.
+TEST_P(IsolatedHalfTest, MeetsTheFailoverBoundIfARelayReceivesItsOwnProbes) {
+  EXPECT_LT(MeasureSlowestRead(4), 1s);
+}
+
+// See journal/bugs/isolated-relays-delay-restore.md.
+TEST_P(IsolatedHalfTest, MeetsTheFailoverBoundWithManyConcurrentReads) {
+  EXPECT_LT(MeasureSlowestRead(8), 1s);
+}
+
+// 32 reads are two windows of 16 MiB, each of which may wait for one timeout.
+TEST_P(IsolatedHalfTest, EachWindowOfReadsAddsAtMostOneFailoverBound) {
+  EXPECT_LT(MeasureSlowestRead(32), 2s);
+}
+
+// See journal/bugs/clients-time-out-before-their-node.md.
+TEST_P(IsolatedHalfTest, UndeclaredHerdReadsTheSourceLessThanTwice) {
+  EXPECT_LT(MeasureSlowestRead(8, /*declares_group=*/false), 1s);
+  EXPECT_LT(cluster_->GetSourceBytes(), 2 * chunks_.size() * kChunkSize);
+}
+
 // Herds on 128 hosts, in which some hosts cannot reach the source.
 class IsolatedRelayTest : public ReadFixture {
  protected:

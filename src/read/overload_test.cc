@@ -27,9 +27,9 @@ TEST_P(OverloadTest, AnnouncedLoadsDoNotBlockADueReadAtTheRegionalNode) {
   StartCluster(kMiB, {.source_limits = {.read_rate = kMiB}});
   const std::vector<ChunkPtr> announced = cluster_->AddDataset(48 * kMiB);
   const std::vector<ChunkPtr> backlog = cluster_->AddDataset(24 * kMiB);
-  const Urgency urgency{Priority::kPrefetch, 0, cluster_->clock().Now() + 55s};
+  const SchedulingParameters scheduling{Priority::kPrefetch, 0, cluster_->clock().Now() + 55s};
   for (const ChunkPtr& chunk : announced) {
-    GetReader().client->engine.Announce({{{chunk, ~BlockMask{0}, urgency}}});
+    GetReader().client->engine.Announce({{{chunk, ~BlockMask{0}, scheduling}}});
   }
   RunFor(200ms);
   StartReads(GetReader(1), backlog, /*job_id=*/1);
@@ -47,6 +47,26 @@ TEST_P(OverloadTest, JobsThatWaitForAStoppedSourceDoNotDelayAnotherJobsHits) {
     RunFor(100ms);
   }
   EXPECT_LT(MeasureDuration(ReadFirstChunk()), 100ms);
+}
+
+TEST_P(OverloadTest, NodesRecordTheHopsOfAReadThatTimesOutWhileTheSourceIsStopped) {
+  StartCluster(kMiB, {.records_activity = true});
+  network().Block("source", "*");
+  const Status status = RunTask(WithTimeout(cluster_->clock(), 300ms, ReadFirstChunk()));
+  ASSERT_EQ(GetErrorCode(status), ErrorCode::kDeadlineExceeded);
+  network().Unblock("source", "*");
+  RunFor(5s);
+  const auto take_awaited_tiers = [&](ClusterMachine& machine) {
+    std::vector<Tier> tiers;
+    DelayBuffer& delays = machine.node->activity.delays();
+    for (const wire::DelayEventT& event : delays.TakeReport(cluster_->clock().Now(), "").events) {
+      if (event.kind == wire::DelayKind::HopWait) tiers.push_back(Tier{event.tier});
+    }
+    return tiers;
+  };
+  EXPECT_EQ(take_awaited_tiers(GetReader()), std::vector{Tier::kPeer});
+  EXPECT_EQ(take_awaited_tiers(GetOwner()), std::vector{Tier::kRegional});
+  EXPECT_EQ(take_awaited_tiers(cluster_->regional()), std::vector{Tier::kSource});
 }
 
 TEST_P(OverloadTest, ClientReadsHitsPastItsJobsFullWindowWhileTheSourceIsStopped) {

@@ -21,8 +21,10 @@ class PrefetchScheduleTest : public testing::Test {
     positions_.push_back(schedule_.RecordAnnouncement(step_ + positions_.size(), now_ + delay));
   }
 
-  void RunSteps(int count, Duration stall = {}) {
+  void RunSteps(int count, Duration stall = {}, Duration fetch_time = {}) {
     for (int index = 0; index < count; ++index) {
+      schedule_.RecordFetchStart(now_);
+      schedule_.RecordFetchEnd(now_ + fetch_time);
       now_ += kStepTime + stall;
       schedule_.RecordReadStart(step_++, now_);
       positions_.pop_front();
@@ -56,6 +58,29 @@ TEST_F(PrefetchScheduleTest, RepeatedStallsGiveALeadTimeThatDecays) {
   RunSteps(240);
   EXPECT_GT(GetLeadTime(), 90ms);
   EXPECT_LT(GetLeadTime(), 110ms);
+}
+
+TEST_F(PrefetchScheduleTest, JobThatLosesTheTimeOfItsFetchesGetsALeadTime) {
+  RunSteps(4, 100ms, 100ms);
+  EXPECT_EQ(GetLeadTime(), 200ms);
+}
+
+TEST_F(PrefetchScheduleTest, LateSerialReaderGetsALeadTime) {
+  RunSteps(4, 100ms, kStepTime + 100ms);
+  EXPECT_EQ(GetLeadTime(), 200ms);
+}
+
+TEST_F(PrefetchScheduleTest, PrefetchesOfALateJobThatReadsAheadAreNeverDue) {
+  RunSteps(20, 100ms, 400ms);
+  EXPECT_EQ(schedule_.GetDueTime(positions_.front()), kNoDeadline);
+  RunSteps(6, 800ms, 100ms);  // Another host delays the job.
+  EXPECT_EQ(schedule_.GetDueTime(positions_.front()), kNoDeadline);
+}
+
+TEST_F(PrefetchScheduleTest, JobLosesItsLeadTimeWhenItReadsAhead) {
+  RunSteps(4, 100ms);
+  RunSteps(10, 0ms, 100ms);
+  EXPECT_EQ(schedule_.GetDueTime(positions_.front()), kNoDeadline);
 }
 
 TEST_F(PrefetchScheduleTest, JobThatIsFasterThanItAnnouncesGetsALeadTime) {

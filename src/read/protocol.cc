@@ -49,15 +49,19 @@ Result<ChunkPtr> ParseChunk(ByteView header) {
   return Deserialize<wire::ChunkDescriptorT>(header).and_then(DecodeChunk);
 }
 
-wire::FetchRequestT MakeFetchRequest(const Chunk& chunk, BlockMask blocks, const Urgency& urgency,
-                                     TimePoint now) {
+int32_t EncodeDeadline(const SchedulingParameters& scheduling, TimePoint now) {
+  return static_cast<int32_t>(std::max<Duration>(scheduling.GetDeadline(now) - now, -kMaxLeadTime) /
+                              1ms);
+}
+
+wire::FetchRequestT MakeFetchRequest(const Chunk& chunk, BlockMask blocks,
+                                     const SchedulingParameters& scheduling, TimePoint now) {
   wire::FetchRequestT request;
   request.chunk = std::make_unique<wire::ChunkDescriptorT>(EncodeChunk(chunk));
   request.blocks = blocks;
-  request.priority = std::to_underlying(urgency.priority);
-  request.job_id = urgency.job_id;
-  request.needed_in_ms =
-      static_cast<int32_t>(std::max<Duration>(urgency.GetDeadline(now) - now, -kMaxLeadTime) / 1ms);
+  request.priority = std::to_underlying(scheduling.priority);
+  request.job_id = scheduling.job_id;
+  request.needed_in_ms = EncodeDeadline(scheduling, now);
   return request;
 }
 
@@ -72,10 +76,11 @@ Result<FetchRequest> DecodeFetchRequest(wire::FetchRequestT fields, TimePoint no
                      fields.blocks, (*chunk)->block_count(), std::to_underlying(fields.mode),
                      fields.level, fields.priority);
   }
-  const Urgency urgency{.priority = static_cast<Priority>(fields.priority),
-                        .job_id = fields.job_id,
-                        .needed_at = now + std::chrono::milliseconds(fields.needed_in_ms)};
-  return FetchRequest{std::move(fields), std::move(*chunk), urgency};
+  const SchedulingParameters scheduling{
+      .priority = static_cast<Priority>(fields.priority),
+      .job_id = fields.job_id,
+      .needed_at = now + std::chrono::milliseconds(fields.needed_in_ms)};
+  return FetchRequest{std::move(fields), std::move(*chunk), scheduling};
 }
 
 Result<FetchRequest> ParseFetchRequest(ByteView header, TimePoint now) {

@@ -5,7 +5,7 @@
 #include "format/chunk.h"
 #include "read/read_generated.h"
 #include "rpc/method.h"
-#include "source/urgency.h"
+#include "source/scheduling_parameters.h"
 
 namespace tidepool {
 
@@ -27,6 +27,9 @@ inline constexpr Method kDeclareReaderGroupMethod{kReadMethodBase + 11};
 
 // The update that answers a reply with `needs_acknowledgement`.
 inline constexpr std::string_view kAcknowledgement = "received";
+// The update of a request whose requester has the timeout of a small transfer, and has seen no
+// progress for kTimeoutNoticeDelay. As a deadline, it parses as the current time.
+inline constexpr std::string_view kTimeoutNotice = "short timeout";
 
 // The progress time of a request that has made no progress.
 inline constexpr TimePoint kNever = TimePoint::min();
@@ -47,14 +50,16 @@ wire::ChunkDescriptorT EncodeChunk(const Chunk& chunk);
 Result<ChunkPtr> DecodeChunk(wire::ChunkDescriptorT descriptor);
 Result<ChunkPtr> ParseChunk(ByteView header);
 
-wire::FetchRequestT MakeFetchRequest(const Chunk& chunk, BlockMask blocks, const Urgency& urgency,
-                                     TimePoint now);
+// Returns the milliseconds from `now` to the deadline of `scheduling`.
+int32_t EncodeDeadline(const SchedulingParameters& scheduling, TimePoint now);
+wire::FetchRequestT MakeFetchRequest(const Chunk& chunk, BlockMask blocks,
+                                     const SchedulingParameters& scheduling, TimePoint now);
 
 // A validated request.
 struct FetchRequest {
   wire::FetchRequestT fields;  // Without `chunk`.
   ChunkPtr chunk;
-  Urgency urgency;
+  SchedulingParameters scheduling;
 };
 
 Result<FetchRequest> DecodeFetchRequest(wire::FetchRequestT fields, TimePoint now);
@@ -62,11 +67,11 @@ Result<FetchRequest> ParseFetchRequest(ByteView header, TimePoint now);
 // Validates the block range and tier of the reply against `chunk`.
 Result<wire::FetchReplyT> ParseFetchReply(ByteView header, const Chunk& chunk);
 
-// A future read, whose time is `urgency.needed_at`.
+// A future read, whose time is `scheduling.needed_at`.
 struct Announcement {
   ChunkPtr chunk;
   BlockMask blocks = 0;
-  Urgency urgency;
+  SchedulingParameters scheduling;
 };
 
 struct LocalHit {

@@ -13,16 +13,17 @@ ChunkPtr MakeTwoBlockChunk() {
       .value();
 }
 
-Result<FetchRequest> RoundTripRequest(BlockMask blocks, const Urgency& urgency = {}) {
+Result<FetchRequest> RoundTripRequest(BlockMask blocks,
+                                      const SchedulingParameters& scheduling = {}) {
   return ParseFetchRequest(
-      Serialize(MakeFetchRequest(*MakeTwoBlockChunk(), blocks, urgency, TimePoint(1s))).span(),
+      Serialize(MakeFetchRequest(*MakeTwoBlockChunk(), blocks, scheduling, TimePoint(1s))).span(),
       TimePoint(100s));
 }
 
 TEST(ProtocolTest, RequestKeepsTheKeyAndTheRelativeDeadline) {
   const FetchRequest request = RoundTripRequest(0b11, {.needed_at = TimePoint(3s)}).value();
   EXPECT_EQ(request.chunk->key, MakeTwoBlockChunk()->key);
-  EXPECT_EQ(request.urgency.needed_at, TimePoint(102s));
+  EXPECT_EQ(request.scheduling.needed_at, TimePoint(102s));
 }
 
 TEST(ProtocolTest, RejectsBlocksOutsideTheChunk) {

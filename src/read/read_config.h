@@ -10,7 +10,8 @@ class ConfigTable;
 enum class HedgingMode : uint8_t {
   kProgress,
   // Only failover, which saves the hedged bytes but leaves a stall of 300 ms for each paused peer.
-  // Turn it on if every read is prefetched and source bytes are billed. See journal/hedging.md.
+  // Turn it on if every read is prefetched and source bytes are billed. See
+  // journal/design/hedging.md.
   kNone,
 };
 
@@ -19,7 +20,7 @@ enum class RelayMode : uint8_t {
   kTree,  // Redirects; then a double binary tree of the hosts that read the same bytes.
   // Only redirects to earlier requesters, so no host relays bytes that it does not read. It is off
   // because it is slower on equal hosts and reads more from the source. Turn it on if one
-  // connection cannot fill half a link. See journal/restart-herd.md.
+  // connection cannot fill half a link. See journal/design/restart-herd.md.
   kRedirect,
 };
 
@@ -33,8 +34,8 @@ struct ReadEngineConfig {
   uint64_t max_inflight_bytes = uint64_t{256} << 20;
   // Bytes per second sent to other hosts; 0 is unlimited.
   double peer_bandwidth = 0;
-  // Above this many outgoing connections, idle ones are closed.
-  size_t max_connections = 8192;
+  // Above this many outgoing connections of the whole process, idle ones are closed.
+  size_t max_connections = 32768;
 };
 
 ReadEngineConfig ParseReadEngineConfig(ConfigTable& table);

@@ -5,7 +5,11 @@
 
 #include "base/serialization.h"
 #include "cache/chunk_cache.h"
+#include "read/batch/batch_fetcher.h"
+#include "read/batch/hit_server.h"
+#include "read/batch/read_batcher.h"
 #include "read/fetch/source_reader.h"
+#include "read/flow/startup_queue.h"
 #include "read/serve/announcement_loader.h"
 #include "read/serve/fetch_service.h"
 #include "read/serve/local_reader.h"
@@ -30,10 +34,11 @@ struct ReadEngine::Components {
             runtime, rpc, hints, dependencies.stats,
             Router(config.relay, dependencies.node_name,
                    dependencies.cache != nullptr ? std::optional(dependencies.role) : std::nullopt),
-            flow.max_job_bytes, dependencies.shard_index),
+            flow.max_job_bytes, {dependencies.shard_index, dependencies.shard_count}),
         stalls(clock, rpc, dependencies.stats, dependencies.activity, config, flow.buffer_limit),
         source(clock, dependencies.source, flow.source_reads, dependencies.stats,
-               dependencies.activity),
+               dependencies.activity,
+               config.hedging == HedgingMode::kNone ? 0 : config.hedge_budget),
         transfers(dependencies.cache),
         modules{{clock, rpc, dependencies.stats, hints, routing, stalls, source, transfers},
                 flow,
@@ -72,7 +77,7 @@ struct ReadEngine::Components {
     const Router& router = routing.router();
     std::map<Address, wire::AnnouncementBatchT> batches;
     for (const Announcement& announcement : announcements) {
-      const auto& [chunk, blocks, urgency] = announcement;
+      const auto& [chunk, blocks, scheduling] = announcement;
       if (is_owner || (service && router.IsOwner(*chunk))) {
         loader.AddAnnouncement(announcement);
         continue;
@@ -87,7 +92,7 @@ struct ReadEngine::Components {
       wire::AnnouncementBatchT& batch = batches[hop->address];
       batch.is_for_owner = hop->kind == HopKind::kOwner || hop->kind == HopKind::kRegional;
       batch.reads.push_back(std::make_unique<wire::FetchRequestT>(
-          MakeFetchRequest(*chunk, blocks, urgency, clock.Now())));
+          MakeFetchRequest(*chunk, blocks, scheduling, clock.Now())));
     }
     for (const auto& [address, batch] : batches) {
       hints.SendHint(address, kAnnounceMethod, Serialize(batch));
@@ -98,15 +103,33 @@ struct ReadEngine::Components {
     std::vector<Announcement> announcements;
     for (const auto& fields : batch.reads) {
       const Result<FetchRequest> read = DecodeFetchRequest(std::move(*fields), clock.Now());
-      if (read) announcements.push_back({read->chunk, read->fields.blocks, read->urgency});
+      if (read) announcements.push_back({read->chunk, read->fields.blocks, read->scheduling});
     }
     Announce(announcements, batch.is_for_owner);
+  }
+
+  Task<Status> ReadInBatch(BatchedRead read, uint32_t offset, MutableByteView destination) {
+    const TimePoint start_time = clock.Now();
+    std::optional<ReadBatcher::Hit> hit = co_await read_batcher.FetchBlocks(read);
+    bool is_copied = false;
+    if (hit && read_shared) is_copied = co_await read_shared(read.chunk, offset, destination);
+    if (hit && is_copied) {
+      if (read.chunk->kind == ChunkKind::kData) {
+        modules.stats.delivered_bytes(hit->tier).Add(destination.size());
+        modules.stats.demand_latency.Record(clock.Now() - start_time);
+      }
+      co_return Status{};
+    }
+    hit.reset();
+    co_return co_await local_reader.Read(std::move(read.chunk), offset, destination,
+                                         read.scheduling);
   }
 
   Clock& clock;
   RpcClient& rpc;
   HintSender hints{rpc};
   FlowControl flow;
+  StartupQueue startup_queue{clock};
   Routing routing;
   StallDetector stalls;
   SourceReader source;
@@ -116,6 +139,11 @@ struct ReadEngine::Components {
   LocalReader local_reader{modules, loader};
   PeerServer peer_server;
   std::optional<FetchService> service;  // Empty in a client.
+  SharedMemoryReader read_shared;
+  ReadBatcher read_batcher{modules};
+  ReadBatcher prefetch_batcher{modules};  // Separate, so that no read waits behind prefetches.
+  BatchFetcher batch_fetcher{modules, local_reader};
+  HitServer hit_server{modules, peer_server};
 };
 
 ReadEngine::ReadEngine(Runtime& runtime, const ReadEngineConfig& config,
@@ -131,29 +159,54 @@ void ReadEngine::SetPlacement(PlacementPtr placement) {
 void ReadEngine::SetHostNode(HostNodeLink link) {
   components_->routing.router().SetHostNode(std::move(link.name), std::move(link.addresses),
                                             link.stripe_size);
+  components_->read_shared = link.read_shared;
   components_->local_reader.SetSharedMemoryReader(std::move(link.read_shared));
+}
+
+void ReadEngine::SetSnapshotSource(SnapshotSource source) {
+  components_->source.set_snapshot_source(std::move(source));
 }
 
 void ReadEngine::RegisterMethods(RpcServer& server) {
   components_->service.value().RegisterMethods(server);
+  server.RegisterStream(kFetchBatchMethod, kAllRoles,
+                        std::bind_front(&BatchFetcher::Serve, &components_->batch_fetcher));
+  server.RegisterStream(kReadHitsMethod, kAllRoles,
+                        std::bind_front(&HitServer::Serve, &components_->hit_server));
   RegisterHint(server, kAnnounceMethod, *components_, &Components::ReceiveAnnouncements);
 }
 
+StartupQueue& ReadEngine::startup_queue() { return components_->startup_queue; }
+
 Task<Status> ReadEngine::Read(ChunkPtr chunk, uint32_t offset, MutableByteView destination,
-                              Urgency urgency) {
-  return components_->local_reader.Read(std::move(chunk), offset, destination, urgency);
+                              SchedulingParameters scheduling) {
+  const uint64_t end = offset + destination.size();
+  const BlockRange blocks{offset / kBlockSize, static_cast<uint32_t>(CountBlocks(end))};
+  if (components_->read_shared && !destination.empty() && chunk->HasBytes(offset, end) &&
+      scheduling.priority == Priority::kDemand &&
+      components_->read_batcher.ShouldBatch(*chunk, blocks)) {
+    return components_->ReadInBatch({std::move(chunk), blocks, scheduling}, offset, destination);
+  }
+  return components_->local_reader.Read(std::move(chunk), offset, destination, scheduling);
 }
 
-Task<Result<Tier>> ReadEngine::Prefetch(ChunkPtr chunk, BlockRange blocks, Urgency urgency,
-                                        bool is_early) {
+Task<Result<Tier>> ReadEngine::Prefetch(ChunkPtr chunk, BlockRange blocks,
+                                        SchedulingParameters scheduling, bool is_early) {
   const BlockMask mask = ToBlockMask({blocks.begin, std::min(blocks.end, chunk->block_count())});
   if (mask == 0) co_return Tier::kMemory;
+  if (ReadBatcher& batcher = components_->prefetch_batcher;
+      components_->read_shared && scheduling.priority == Priority::kPrefetch &&
+      batcher.ShouldBatch(*chunk, GetFirstRun(mask))) {
+    const BatchedRead read{chunk, GetFirstRun(mask), scheduling, is_early};
+    if (const auto hit = co_await batcher.FetchBlocks(read)) co_return hit->tier;
+  }
   const std::optional<Hop> host = components_->routing.router().FindHostNodeHop(*chunk);
   if (!host || components_->stalls.health().IsSuspected(host->address)) {
-    co_return co_await components_->local_reader.Prefetch(std::move(chunk), mask, urgency,
+    co_return co_await components_->local_reader.Prefetch(std::move(chunk), mask, scheduling,
                                                           is_early);
   }
-  wire::FetchRequestT request = MakeFetchRequest(*chunk, mask, urgency, components_->clock.Now());
+  wire::FetchRequestT request =
+      MakeFetchRequest(*chunk, mask, scheduling, components_->clock.Now());
   request.mode = wire::FetchMode::Prefetch;
   request.level = kHostNodeLevel;
   request.is_early = is_early;
@@ -223,10 +276,21 @@ Task<BlockMask> ReadEngine::GetResidentBlocks(ChunkPtr chunk) {
   co_return blocks;
 }
 
-Task<Status> ReadEngine::Fill(ChunkPtr chunk, Buffer bytes) {
+Task<Status> ReadEngine::Fill(ChunkPtr chunk, Buffer bytes,
+                              std::function<Task<Status>(Address, Message)> send) {
   const Message request{Serialize(EncodeChunk(*chunk)), std::move(bytes)};
-  const auto reply = co_await components_->CallOwner(*chunk, NodeRole::kHost, kFillMethod, request);
-  co_return reply.transform([](const Message&) {});
+  if (!send) {
+    co_return DiscardValue(
+        co_await components_->CallOwner(*chunk, NodeRole::kHost, kFillMethod, request));
+  }
+  const Result<Hop> owner = components_->FindHealthyOwner(*chunk, NodeRole::kHost);
+  if (!owner) co_return DiscardValue(owner);
+  // The Unix socket of the host's own node needs no encryption.
+  const std::optional<Hop> local = components_->routing.router().FindHostNodeHop(*chunk);
+  const bool is_local = local && local->node_name == owner->node_name;
+  Status status = co_await send(is_local ? local->address : owner->address, request);
+  if (!status && status.error().IsRetryable()) components_->stalls.health().Suspect(owner->address);
+  co_return status;
 }
 
 std::vector<RouteHop> ReadEngine::GetRoute(const Chunk& chunk) const {

@@ -16,7 +16,9 @@
 #include "read/read_config.h"
 #include "read/read_stats.h"
 #include "read/routing/placement.h"
-#include "source/urgency.h"
+#include "read/snapshot_source.h"
+#include "rpc/message.h"
+#include "source/scheduling_parameters.h"
 
 namespace tidepool {
 
@@ -26,6 +28,7 @@ class RpcClient;
 class RpcServer;
 class Runtime;
 class SourceStore;
+class StartupQueue;
 
 // Everything referenced here must outlive the engine.
 struct ReadEngineDependencies {
@@ -38,6 +41,7 @@ struct ReadEngineDependencies {
   NodeRole role = NodeRole::kHost;
   ActivityRecorder* activity = nullptr;
   size_t shard_index = 0;
+  size_t shard_count = 1;
 };
 
 // Copies and verifies the bytes at `offset` of a chunk, and returns false on a miss.
@@ -73,20 +77,24 @@ class ReadEngine {
   // Requests in progress keep their route.
   void SetPlacement(PlacementPtr placement);
   void SetHostNode(HostNodeLink link);
+  void SetSnapshotSource(SnapshotSource source);
 
   // Serves clients and peers through `server`, which must be destroyed before the engine.
   void RegisterMethods(RpcServer& server);
 
+  // Shared by all versions of a client, whose reads belong to the same steps.
+  [[nodiscard]] StartupQueue& startup_queue();
+
   // Fills `destination` from byte `offset` of `chunk`. It writes only verified bytes.
   // Overlapping reads share one fetch.
   Task<Status> Read(ChunkPtr chunk, uint32_t offset, MutableByteView destination,
-                    Urgency urgency = {});
+                    SchedulingParameters scheduling = {});
 
   // Buffers `blocks` in the host's node, or in this engine if no node is configured. It first waits
   // for buffer space, and returns the tier that held the blocks. They are kept until they are read
-  // or some seconds after `urgency.needed_at`. With `is_early`, it waits for space that the node's
-  // cache can spare.
-  Task<Result<Tier>> Prefetch(ChunkPtr chunk, BlockRange blocks, Urgency urgency,
+  // or some seconds after `scheduling.needed_at`. With `is_early`, it waits for space that the
+  // node's cache can spare.
+  Task<Result<Tier>> Prefetch(ChunkPtr chunk, BlockRange blocks, SchedulingParameters scheduling,
                               bool is_early = false);
 
   // Tells the owners of future reads to load them into their caches. A loss only costs time.
@@ -109,8 +117,10 @@ class ReadEngine {
   Task<BlockMask> GetResidentBlocks(ChunkPtr chunk);
 
   // Sends the `bytes` of a newly published chunk to its owner. It gives up quickly on a slow owner,
-  // and an error only means that the chunk is not cached.
-  Task<Status> Fill(ChunkPtr chunk, Buffer bytes);
+  // and an error only means that the chunk is not cached. The optional `send` makes the call
+  // of kFillMethod in place of this engine's RpcClient.
+  Task<Status> Fill(ChunkPtr chunk, Buffer bytes,
+                    std::function<Task<Status>(Address, Message)> send = {});
 
   // Returns the hops that a read of `chunk` tries, in order, when it is not relayed.
   [[nodiscard]] std::vector<RouteHop> GetRoute(const Chunk& chunk) const;

@@ -47,8 +47,8 @@ TEST_P(ReadEngineTest, ReportsTheRoute) {
 
 TEST_P(ReadEngineTest, OnlyTheFirstReadOfAnAnnouncedChunkCountsForTheSource) {
   StartCluster(kMiB, {.regional_count = 0});
-  const Urgency urgency{Priority::kPrefetch, 0, cluster_->clock().Now() + 20s};
-  GetReader().client->engine.Announce({{{chunks_[0], ~BlockMask{0}, urgency}}});
+  const SchedulingParameters scheduling{Priority::kPrefetch, 0, cluster_->clock().Now() + 20s};
+  GetReader().client->engine.Announce({{{chunks_[0], ~BlockMask{0}, scheduling}}});
   cluster_->simulator().RunFor(15s);
   ASSERT_EQ(cluster_->GetSourceBytes(), kMiB);
   for (const auto& [index, tier] : {std::pair(0, Tier::kSource), std::pair(1, Tier::kPeer)}) {
@@ -194,8 +194,9 @@ TEST_P(ReadEngineTest, PrefetchedBlocksSurviveOtherReads) {
   StartCluster(24 * kMiB, {.memory_size = 8 * kMiB});
   ClusterMachine& reader = GetReader();
   const ChunkPtr chunk = chunks_.front();
-  const Urgency urgency{.priority = Priority::kPrefetch, .needed_at = cluster_->clock().Now() + 5s};
-  EXPECT_EQ(ExpectSuccess(reader.client->engine.Prefetch(chunk, chunk->all_blocks(), urgency)),
+  const SchedulingParameters scheduling{.priority = Priority::kPrefetch,
+                                        .needed_at = cluster_->clock().Now() + 5s};
+  EXPECT_EQ(ExpectSuccess(reader.client->engine.Prefetch(chunk, chunk->all_blocks(), scheduling)),
             Tier::kSource);
   chunks_.erase(chunks_.begin());
   ExpectSuccess(ReadAllChunks(reader, 4));
@@ -230,11 +231,12 @@ TEST_P(ReadEngineTest, ReadsReleasePrefetchBuffers) {
 TEST_P(ReadEngineTest, DemandReadRaisesThePrefetchThatItJoins) {
   StartCluster(16 * kMiB, {.regional_size = 4 * kMiB, .source_limits = {.read_rate = 4 * kMiB}});
   for (const ChunkPtr& chunk : chunks_) {
-    const Urgency urgency{.priority = Priority::kPrefetch,
-                          .needed_at = cluster_->clock().Now() + 10s + (faults_.size() * 1s)};
-    faults_.Spawn([&, urgency]() -> Task<> {
+    const SchedulingParameters scheduling{
+        .priority = Priority::kPrefetch,
+        .needed_at = cluster_->clock().Now() + 10s + (faults_.size() * 1s)};
+    faults_.Spawn([&, scheduling]() -> Task<> {
       std::ignore =
-          co_await GetReader().client->engine.Prefetch(chunk, chunk->all_blocks(), urgency);
+          co_await GetReader().client->engine.Prefetch(chunk, chunk->all_blocks(), scheduling);
     });
     cluster_->simulator().RunFor(2ms);
   }
@@ -285,6 +287,26 @@ TEST_P(ReadEngineTest, RegionalNodeDeclinesABurstBeyondItsRequestBound) {
     co_return status;
   }));
   EXPECT_EQ(max_waiting_count, 32 * kMiB / 4 / kMinRequestCost);
+}
+
+TEST_P(ReadEngineTest, HedgesShortenTheLatencyTailOfTheSource) {
+  const auto sum_step_times = [&](HedgingMode hedging) {
+    StartCluster(32 * kMiB, {.host_count = 1,
+                             .regional_count = 0,
+                             .source_limits = {.latency_median = 140ms, .latency_p99 = 1s},
+                             .engine = {.hedging = hedging}});
+    Duration total_time{};
+    for (const ChunkPtr& chunk : chunks_) {
+      // Adjacent blocks would share a request.
+      total_time += MeasureDuration(ForEachConcurrently(16, 16, [&](size_t index) {
+        return cluster_->Read(GetOwner(), chunk, index * 4 * kBlockSize, kBlockSize);
+      }));
+    }
+    EXPECT_LE(cluster_->GetSourceBytes(), (8 * kMiB) + (2 * kBlockSize));
+    EXPECT_LE(cluster_->source_limiter().counters().read_request_count.value(), 512 * 1.05);
+    return total_time;
+  };
+  EXPECT_LT(sum_step_times(HedgingMode::kProgress), 0.95 * sum_step_times(HedgingMode::kNone));
 }
 
 TEST_P(ReadEngineTest, SaturatedSourceCausesNoDuplicateReads) {

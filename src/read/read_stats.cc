@@ -22,6 +22,8 @@ void WriteReadMetrics(MetricsWriter& writer, const ReadStats& stats) {
   writer.AddCounter("tidepool_failover_bytes_total",
                     "Bytes requested again after a node failed or stalled.",
                     stats.failover_bytes.value());
+  writer.AddCounter("tidepool_batched_reads_total", "Small reads that were served in batches.",
+                    stats.batched_reads.value());
   writer.AddCounter("tidepool_coalesced_requests_total", "Requests that joined a running fetch.",
                     stats.coalesced_requests.value());
   writer.AddCounter("tidepool_redirected_requests_total", "Requests redirected to a relay.",

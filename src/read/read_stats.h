@@ -35,6 +35,7 @@ struct ReadStats {
   Counter source_received_bytes;
   Counter hedged_bytes;    // Requested again, within the hedge budget.
   Counter failover_bytes;  // Requested again after a failure or a stall.
+  Counter batched_reads;   // Served by a node's batch path.
   Counter coalesced_requests;
   Counter redirected_requests;
   Counter checksum_failures;

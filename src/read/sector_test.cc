@@ -81,10 +81,11 @@ TEST_P(SectorTest, PrefetchedSectorsServeOnlyTheReadsInsideThem) {
 TEST_P(SectorTest, OwnerLoadsAnAnnouncedMissOnlyIfItHasNoPartialBlock) {
   FillCaches();
   cluster_->simulator().RunFor(30s);  // Full owners load nothing for a running scan.
-  const Urgency urgency{.priority = Priority::kPrefetch, .needed_at = cluster_->clock().Now() + 5s};
+  const SchedulingParameters scheduling{.priority = Priority::kPrefetch,
+                                        .needed_at = cluster_->clock().Now() + 5s};
   GetReader().client->engine.Announce(
-      std::vector<Announcement>{{SelectSectors(1, 6), ToBlockMask({0, 2}), urgency},
-                                {SelectSectors(160, 164), ToBlockMask({40, 41}), urgency}});
+      std::vector<Announcement>{{SelectSectors(1, 6), ToBlockMask({0, 2}), scheduling},
+                                {SelectSectors(160, 164), ToBlockMask({40, 41}), scheduling}});
   cluster_->simulator().RunFor(2s);
   EXPECT_EQ(CountSourceSectors(), 4);
 }

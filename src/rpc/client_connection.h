@@ -9,6 +9,7 @@
 #include "rpc/frame_reader.h"
 #include "rpc/frame_writer.h"
 #include "rpc/rpc_client.h"
+#include "rpc/rpc_connection_pool.h"
 
 namespace tidepool {
 
@@ -27,12 +28,11 @@ struct ClientCallState {
   Signal changed;
 };
 
-// One connection of an RpcClient, from its first connection attempt to its first failure.
-// Internal to src/rpc.
+// One connection of an RpcClient, from its first connection attempt or its removal from the
+// pool, to its first failure or its return to the pool. Internal to src/rpc.
 class ClientConnection {
  public:
-  ClientConnection(Runtime& runtime, Address address, Security security,
-                   const RpcClientOptions& options);
+  ClientConnection(RpcClient& client, Address address);
 
   void StartCall(ClientCallState& call, Method method, Message request);
   void SendUpdate(const ClientCallState& call, Buffer header);
@@ -54,33 +54,46 @@ class ClientConnection {
   [[nodiscard]] TimePoint last_call_time() const { return last_call_time_; }
 
  private:
-  Task<> RunConnection(Security security, Duration connect_timeout, bool is_optional);
-  Task<Result<std::unique_ptr<Stream>>> OpenStream(Security security, Duration connect_timeout);
+  bool TryTakePooledConnection();
+  Task<> WaitForPooledConnection();
+  Task<> RunConnection();
+  Task<Status> OpenConnection();
+  Task<Result<std::unique_ptr<Stream>>> OpenStream();
+  void SendGreeting();
+  void HandleGreeting(const Frame& frame);
+  [[nodiscard]] bool CanReturnToPool() const;
+  void ScheduleReturnToPool();
+  Task<> ReturnToPool();
   Task<Error> ReceiveFrames();
   Task<Status> ReceivePayload(Frame& frame);
   void DeliverFrame(Frame frame);
   void SendAcknowledgement();
   void EndCall(ClientCallState& call, Status outcome);
 
+  RpcClient& client_;
   Runtime& runtime_;
   Address address_;
-  decltype(RpcClientOptions::check_server) check_server_;
+  RpcConnectionPool* pool_;  // Null if the client has none, and for a Unix socket.
   FrameWriter writer_;
-  // Both point into RunConnection's frame, and are null unless the connection is open.
-  Stream* stream_ = nullptr;
-  FrameReader* reader_ = nullptr;
+  // Its stream and reader are null unless the connection is open.
+  RpcConnectionPool::Connection transport_;
+  uint64_t initial_received_bytes_ = 0;  // Before this object had the connection.
+  uint64_t request_received_bytes_ = 0;  // When the latest call started.
+  bool has_sent_request_ = false;
+  bool is_waiting_for_pool_ = false;
   bool is_in_handshake_ = false;
   bool is_accepted_ = false;
   std::optional<Error> close_reason_;
   Signal state_changed_;
   std::map<uint64_t, ClientCallState*> calls_;
-  uint64_t next_call_id_ = 1;
+  uint64_t next_call_id_ = 1;  // Without a pool.
   TimePoint last_call_time_;
   uint64_t unacknowledged_position_ = 0;  // Of the latest reply that requested one, or 0.
   // A payload is received by a task of its own, which ends with the call that it belongs to.
   uint64_t payload_call_id_ = 0;
   TaskGroup payload_task_;
   TaskGroup connection_task_;
+  TaskGroup return_task_;
 };
 
 }  // namespace tidepool

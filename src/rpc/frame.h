@@ -21,10 +21,28 @@ enum class FrameType : uint8_t {
   // From the client, after a reply with kAcknowledgementRequested. `call_id` is the number of bytes
   // of the connection that the client has read or will discard.
   kAcknowledgement,
+  // From a client without calls, after the server's greeting has listed ports. The server on port
+  // `call_id` handles all further frames.
+  kSelectPort,
+};
+
+// A client may start with a greeting: a kAcknowledgement of no bytes, whose `code` has these bits
+// and whose header is a uint64_t that identifies the client's process. The server may answer with a
+// heartbeat whose `code` has the bits that it accepts. Earlier releases ignore both.
+enum GreetingFlag : uint8_t {
+  // The client can send kSelectPort. The answer's header has the server's ports, as uint16_t.
+  kSelectsPorts = 1,
+  // The client's threads share the connection, so even a single port is worth an answer.
+  kSharesBetweenThreads = 2,
+  // The sender of the greeting consents to frames with kUnencryptedPayload in both directions.
+  kAllowsUnencryptedPayloads = 4,
 };
 
 // The `code` of a reply whose payload the server sends, or would send, without a copy.
 inline constexpr uint16_t kAcknowledgementRequested = 1;
+
+// A bit of any frame's `code`: its payload follows its TLS records instead of being in them.
+inline constexpr uint16_t kUnencryptedPayload = 0x8000;
 
 inline constexpr uint8_t kProtocolVersion = 1;
 

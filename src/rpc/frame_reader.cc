@@ -12,7 +12,7 @@ constexpr Duration kLinkSampleInterval = 100ms;
 constexpr double kMinLinkRate = 10 << 20;  // In bytes per second.
 
 Status ValidatePrefix(const FramePrefix& prefix, const Address& sender) {
-  if (prefix.version != kProtocolVersion || prefix.type > FrameType::kAcknowledgement) {
+  if (prefix.version != kProtocolVersion || prefix.type > FrameType::kSelectPort) {
     return MakeError(ErrorCode::kMalformedData,
                      "{} does not speak Tidepool protocol {}: check the address and [security]",
                      sender, kProtocolVersion);
@@ -32,14 +32,21 @@ Task<Result<Frame>> FrameReader::ReadHeader() {
   Status status;
   if (GetPosition() < frame_end_) status = co_await SkipPayload();
   if (status) status = co_await ReadBytes(std::as_writable_bytes(std::span(&frame.prefix, 1)));
-  if (status) status = ValidatePrefix(frame.prefix, stream_.peer().address);
+  if (status) status = ValidatePrefix(frame.prefix, stream_->peer().address);
   if (status) {
     frame.message.header = Buffer::Allocate(frame.prefix.header_size);
     status = co_await ReadBytes(frame.message.header.span());
   }
   if (!status) co_return std::unexpected(status.error());
   if (frame.prefix.checksum != ComputeFrameChecksum(frame.prefix, frame.message.header.span())) {
-    co_return MakeError(ErrorCode::kMalformedData, "corrupt frame from {}", stream_.peer().address);
+    co_return MakeError(ErrorCode::kMalformedData, "corrupt frame from {}",
+                        stream_->peer().address);
+  }
+  is_payload_unencrypted_ = (frame.prefix.code & kUnencryptedPayload) != 0;
+  frame.prefix.code &= ~kUnencryptedPayload;
+  if (is_payload_unencrypted_ && (!stream_->AllowsUnencryptedPayloads() || !buffered_.empty())) {
+    co_return MakeError(ErrorCode::kMalformedData, "unexpected unencrypted payload from {}",
+                        stream_->peer().address);
   }
   frame_end_ = GetPosition() + frame.prefix.payload_size;
   co_return frame;
@@ -61,11 +68,11 @@ void FrameReader::SampleLink(TimePoint now) {
 }
 
 ConnectionProgress FrameReader::SampleProgress() {
-  const TimePoint now = clock_.Now();
+  const TimePoint now = clock_->Now();
   SampleLink(now);
   if (now < next_sample_time_) return progress_;
   next_sample_time_ = now + kMinSampleInterval;
-  const UnreadInput input = stream_.GetUnreadInput();
+  const UnreadInput input = stream_->GetUnreadInput();
   if (received_bytes_ + input.size > progress_.received_bytes) {
     progress_.received_bytes = received_bytes_ + input.size;
     progress_.last_receive_time = std::max(progress_.last_receive_time, now - input.age);
@@ -83,6 +90,11 @@ Task<Status> FrameReader::SkipPayload() {
   co_return status;
 }
 
+Task<Result<size_t>> FrameReader::ReadStream(MutableByteView output, bool bypasses_buffer) {
+  if (IsInUnencryptedPayload()) return stream_->ReadUnencrypted(output);
+  return bypasses_buffer ? stream_->ReadExpected(output) : stream_->ReadSome(buffer_.span());
+}
+
 Task<Status> FrameReader::ReadBytes(MutableByteView output) {
   while (true) {
     const size_t copy_size = std::min(output.size(), buffered_.size());
@@ -91,23 +103,23 @@ Task<Status> FrameReader::ReadBytes(MutableByteView output) {
     output = output.subspan(copy_size);
     if (output.empty()) co_return Status{};
 
-    const bool bypasses_buffer = output.size() >= kBufferSize;
+    const bool bypasses_buffer = output.size() >= kBufferSize || IsInUnencryptedPayload();
     if (bypasses_buffer) next_sample_time_ = progress_.last_receive_time + kMinSampleInterval;
-    auto read = bypasses_buffer ? stream_.ReadExpected(output) : stream_.ReadSome(buffer_.span());
+    auto read = ReadStream(output, bypasses_buffer);
     if (GetPosition() < frame_end_) RecordPayloadWait(progress_.last_receive_time, true);
     const auto size = co_await read;
     next_sample_time_ = kNoDeadline;
     if (!size) co_return std::unexpected(size.error());
-    if (*size == 0) co_return stream_.MakeClosedError();
+    if (*size == 0) co_return stream_->MakeClosedError();
     if (received_bytes_ == 0 && StartsWithTlsRecord(buffer_.span().first(*size))) {
       co_return MakeError(ErrorCode::kPermissionDenied,
                           "{} requires TLS, and this process has no credentials: set ca_file, "
                           "certificate_file and key_file in [security]",
-                          stream_.peer().address);
+                          stream_->peer().address);
     }
     received_bytes_ += *size;
     progress_.received_bytes = std::max(progress_.received_bytes, received_bytes_);
-    progress_.last_receive_time = clock_.Now();
+    progress_.last_receive_time = clock_->Now();
     RecordPayloadWait(progress_.last_receive_time, false);
     if (bypasses_buffer) {
       output = output.subspan(*size);

@@ -10,7 +10,10 @@ namespace tidepool {
 // Parses frames from an untrusted stream. After an error the stream can only be closed.
 class FrameReader {
  public:
-  FrameReader(Stream& stream, Clock& clock) : stream_(stream), clock_(clock) {}
+  FrameReader(Stream& stream, Clock& clock) : stream_(&stream), clock_(&clock) {}
+
+  // Continues on the thread of `clock`, to which the stream has moved.
+  void SetClock(Clock& clock) { clock_ = &clock; }
 
   // Discards what is left of the previous payload, then reads a frame up to its payload.
   Task<Result<Frame>> ReadHeader();
@@ -24,23 +27,32 @@ class FrameReader {
   // The stream position at which the current frame ends.
   [[nodiscard]] uint64_t frame_end() const { return frame_end_; }
   [[nodiscard]] uint64_t received_bytes() const { return received_bytes_; }
+  // Returns whether no byte of a frame has been consumed without the rest. A pending ReadHeader()
+  // may then be cancelled.
+  [[nodiscard]] bool IsBetweenFrames() const { return GetPosition() == frame_end_; }
 
  private:
   static constexpr size_t kBufferSize = 4096;
 
   Task<Status> ReadBytes(MutableByteView output);
+  // Reads into `output` if `bypasses_buffer`, and otherwise into `buffer_`.
+  Task<Result<size_t>> ReadStream(MutableByteView output, bool bypasses_buffer);
+  [[nodiscard]] bool IsInUnencryptedPayload() const {
+    return is_payload_unencrypted_ && GetPosition() < frame_end_;
+  }
   Task<Status> SkipPayload();
   // Accounts for the time since the previous call.
   void RecordPayloadWait(TimePoint now, bool is_waiting);
   void SampleLink(TimePoint now);
   [[nodiscard]] uint64_t GetPosition() const { return received_bytes_ - buffered_.size(); }
 
-  Stream& stream_;
-  Clock& clock_;
+  Stream* stream_;
+  Clock* clock_;
   Buffer buffer_ = Buffer::Allocate(kBufferSize);
   ByteView buffered_;  // The unparsed part of `buffer_`.
   uint64_t received_bytes_ = 0;
   uint64_t frame_end_ = 0;
+  bool is_payload_unencrypted_ = false;
   ConnectionProgress progress_{.is_connected = true};
   TimePoint next_sample_time_ = kNoDeadline;  // Set during Stream::ReadExpected().
   TimePoint payload_wait_start_ = kNoDeadline;
@@ -48,7 +60,7 @@ class FrameReader {
     TimePoint start_time;
     uint64_t start_bytes = 0;
     Duration payload_wait{};
-  } link_sample_{clock_.Now()};
+  } link_sample_{clock_->Now()};
 };
 
 }  // namespace tidepool

@@ -16,9 +16,18 @@ namespace tidepool {
 // client acknowledges it.
 class ReplySender {
  public:
+  // What remains valid when another server continues the stream.
+  struct State {
+    // Payloads are copied until the first acknowledgement shows that the client sends them.
+    bool client_acknowledges = false;
+    bool sends_unencrypted_payloads = false;
+    uint64_t position = 0;
+    size_t preferred_payload_size = 0;  // 0 before the first measurement.
+  };
+
   // All connections of a server share `unacknowledged_bytes`.
   ReplySender(Clock& clock, Stream& stream, const ZeroCopyMemory& memory,
-              uint64_t& unacknowledged_bytes);
+              uint64_t& unacknowledged_bytes, State state);
   ReplySender(ReplySender&&) = delete;
   ~ReplySender();
 
@@ -28,8 +37,11 @@ class ReplySender {
   // Releases the payloads that end at or before stream position `position`.
   void HandleAcknowledgement(uint64_t position);
 
+  void AllowUnencryptedPayloads() { state_.sends_unencrypted_payloads = true; }
+
   // See ServerCall::GetPreferredPayloadSize().
-  [[nodiscard]] size_t preferred_payload_size() const { return preferred_payload_size_; }
+  [[nodiscard]] size_t GetPreferredPayloadSize() const;
+  [[nodiscard]] const State& state() const { return state_; }
 
  private:
   struct UnacknowledgedPayload {
@@ -45,11 +57,8 @@ class ReplySender {
   Stream& stream_;
   const ZeroCopyMemory& memory_;
   uint64_t& unacknowledged_bytes_;
-  // Payloads are copied until the first acknowledgement shows that the client sends them.
-  bool client_acknowledges_ = false;
-  uint64_t position_ = 0;
+  State state_;
   std::list<UnacknowledgedPayload> unacknowledged_payloads_;
-  size_t preferred_payload_size_;
 };
 
 }  // namespace tidepool

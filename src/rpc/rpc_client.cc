@@ -104,6 +104,7 @@ Task<> RpcClient::WaitForDisconnect(Address address) {
 }
 
 void RpcClient::Disconnect(const Address& address, std::optional<Error> reason) {
+  if (options_.pool != nullptr) options_.pool->CloseIdleConnections(address);
   const auto position = connections_.find(address);
   if (position == connections_.end()) return;
   if (!reason) reason = Error{ErrorCode::kUnavailable, "disconnected from " + address};
@@ -116,20 +117,25 @@ void RpcClient::Disconnect(const Address& address, std::optional<Error> reason) 
 
 ConnectionProgress RpcClient::GetProgress(const Address& address) const {
   const auto position = connections_.find(address);
-  return position == connections_.end() ? ConnectionProgress{} : position->second->GetProgress();
+  if (position != connections_.end() && !position->second->is_closed()) {
+    return position->second->GetProgress();
+  }
+  return {.is_connected = options_.pool != nullptr && options_.pool->HasConnection(address)};
 }
 
 std::shared_ptr<ClientConnection> RpcClient::GetConnection(const Address& address) {
   auto& entry = connections_[address];
   if (entry && !entry->is_closed()) return entry;
-  auto connection = std::make_shared<ClientConnection>(runtime_, address, security_, options_);
+  auto connection = std::make_shared<ClientConnection>(*this, address);
   entry = connection;
   CloseExcessConnections();
   return connection;
 }
 
 bool RpcClient::HasExcessConnections() const {
-  return connections_.size() > options_.max_connection_count ||
+  const size_t count =
+      options_.pool != nullptr ? options_.pool->GetConnectionCount() : connections_.size();
+  return count > options_.max_connection_count ||
          runtime_.network().GetConnectionLoad() > kMaxIdleConnectionLoad;
 }
 
@@ -144,6 +150,7 @@ void RpcClient::ScheduleCleanup() {
 
 void RpcClient::CloseExcessConnections() {
   while (HasExcessConnections()) {
+    if (options_.pool != nullptr && options_.pool->CloseOldestConnection()) continue;
     auto unused = connections_ |
                   std::views::filter([](const auto& item) { return item.second.use_count() == 1; });
     const auto oldest = std::ranges::min_element(

@@ -14,6 +14,7 @@
 namespace tidepool {
 
 class ClientConnection;
+class RpcConnectionPool;
 class RpcClient;
 struct ClientCallState;
 
@@ -61,13 +62,15 @@ struct RpcClientOptions {
   // to the load of a server that is short of CPU.
   Duration connect_timeout = 10s;
   // Above this count or kMaxIdleConnectionLoad, the least recently used connections without calls
-  // are closed.
+  // are closed. With a `pool`, it applies to the connections of all its clients together.
   size_t max_connection_count = 8192;
   // Returns whether callers have an alternative to `address`. While the process is short of
   // descriptors, a call that needs a new connection to such an address fails with kOverloaded.
   std::function<bool(const Address& address)> is_optional;
   // Optional. An error refuses the certificate of the TCP server before any request is sent.
   std::function<Status(const Address& address, const PeerIdentity& server)> check_server;
+  // Optional. It must outlive the client.
+  RpcConnectionPool* pool = nullptr;
 };
 
 // Multiplexes calls over one connection per address, opened on demand. It never retries: when a
@@ -95,10 +98,12 @@ class RpcClient {
   // in TCP retransmission backoff.
   void Disconnect(const Address& address, std::optional<Error> reason = {});
 
+  // An address that a connection of the pool reaches counts as connected.
   [[nodiscard]] ConnectionProgress GetProgress(const Address& address) const;
 
  private:
   friend class ClientCall;
+  friend class ClientConnection;
 
   std::shared_ptr<ClientConnection> GetConnection(const Address& address);
   [[nodiscard]] bool HasExcessConnections() const;

@@ -18,6 +18,10 @@ constexpr int64_t kMaxHeartbeatsPerInterval = 2000;
 RpcServer::RpcServer(Runtime& runtime, RpcServerOptions options)
     : runtime_(runtime), options_(std::move(options)) {}
 
+RpcServer::~RpcServer() {
+  for (const uint16_t port : group_ports_) options_.group->RemovePort(port);
+}
+
 void RpcServer::RegisterStream(Method method, RoleSet allowed_roles, StreamHandler handler) {
   methods_.emplace(method, Registration{allowed_roles, std::move(handler)});
 }
@@ -42,17 +46,58 @@ Result<Address> RpcServer::Listen(const Address& address, ListenOptions options)
   auto listener = runtime_.network().Listen(address, std::move(options));
   if (!listener) return std::unexpected(listener.error());
   Address bound_address = (*listener)->address();
-  listeners_.Spawn(ServeConnections(runtime_.clock(), std::move(*listener),
-                                    options_.max_connection_count,
-                                    [this](Stream& stream) { return ServeStream(stream); }));
+  listeners_.Spawn(
+      ServeOwnedConnections(runtime_.clock(), std::move(*listener), options_.max_connection_count,
+                            [this](std::unique_ptr<Stream> stream) {
+                              ServerConnectionState state{.reader = {*stream, runtime_.clock()}};
+                              return ServeOwnedStream(std::move(stream), std::move(state));
+                            }));
+  if (const auto bound = ParseHostPort(bound_address); bound && options_.group != nullptr) {
+    JoinGroup(bound->port);
+  }
   return bound_address;
 }
 
 Task<> RpcServer::ServeStream(Stream& stream) {
-  ServerConnection connection(*this, stream);
+  ServerConnectionState state{.reader = {stream, runtime_.clock()}};
+  co_await ServeConnection(stream, state);
+}
+
+Task<std::optional<uint16_t>> RpcServer::ServeConnection(Stream& stream,
+                                                         ServerConnectionState& state) {
+  ServerConnection connection(*this, stream, state);
   const auto entry = connections_.insert(connections_.end(), &connection);
   const boost::scope::defer_guard on_exit([&] { connections_.erase(entry); });
-  co_await connection.Serve();
+  co_return co_await connection.Serve();
+}
+
+Task<> RpcServer::ServeOwnedStream(std::unique_ptr<Stream> stream, ServerConnectionState state) {
+  const std::optional<uint16_t> port = co_await ServeConnection(*stream, state);
+  if (!port) co_return;
+  stream->DetachFromThread();
+  options_.group->TransferConnection(
+      *port, std::make_shared<TransferredConnection>(std::move(stream), std::move(state)));
+}
+
+void RpcServer::JoinGroup(uint16_t port) {
+  group_ports_.push_back(port);
+  options_.group->AddPort(port, [this](std::shared_ptr<TransferredConnection> connection) {
+    runtime_.Post([self = std::weak_ptr(self_), connection = std::move(connection)] {
+      if (const auto server = self.lock()) (*server)->AdoptConnection(connection);
+    });
+  });
+}
+
+void RpcServer::AdoptConnection(const std::shared_ptr<TransferredConnection>& connection) {
+  if (connections_.size() >= options_.max_connection_count) return;
+  adopted_connections_.Spawn([this, connection]() -> Task<> {
+    Gauge& open_count = GetConnectionCounters().open_count;
+    open_count.Add(1);
+    const boost::scope::defer_guard on_exit([&] { open_count.Add(-1); });
+    runtime_.network().AttachStream(*connection->stream);
+    connection->state.reader.SetClock(runtime_.clock());
+    co_await ServeOwnedStream(std::move(connection->stream), std::move(connection->state));
+  });
 }
 
 void RpcServer::StartHeartbeats() {

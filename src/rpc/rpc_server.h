@@ -7,11 +7,13 @@
 #include "io/runtime.h"
 #include "rpc/message.h"
 #include "rpc/method.h"
+#include "rpc/server_group.h"
 #include "rpc/zero_copy_memory.h"
 
 namespace tidepool {
 
 class ServerConnection;
+struct ServerConnectionState;
 
 // The server's side of one call, valid until its handler ends.
 class ServerCall {
@@ -21,6 +23,8 @@ class ServerCall {
   [[nodiscard]] virtual const Message& request() const = 0;
   // The calls of one connection return the same object, which is its Stream::peer().
   [[nodiscard]] virtual const PeerIdentity& peer() const = 0;
+  // Returns a nonzero value that identifies the client's process, or else the connection.
+  [[nodiscard]] virtual uint64_t GetClientId() const = 0;
 
   // Sends `reply` and waits until the socket has accepted it. Among the calls of a connection,
   // replies without a payload go first, then those with the earliest `deadline`.
@@ -76,6 +80,8 @@ struct RpcServerOptions {
   Duration heartbeat_interval{};
   // Called for each request whose peer lacks the method's roles. Optional.
   std::function<void(Method, const PeerIdentity&, const Status& refusal)> on_refusal;
+  // Optional. The server joins it with each TCP port, and it must outlive the server.
+  ServerGroup* group = nullptr;
 };
 
 // Serves registered methods on any number of listeners. Destruction closes every connection and
@@ -83,6 +89,7 @@ struct RpcServerOptions {
 class RpcServer {
  public:
   explicit RpcServer(Runtime& runtime, RpcServerOptions options = {});
+  ~RpcServer();
 
   // A peer with none of `allowed_roles` gets kPermissionDenied.
   void RegisterStream(Method method, RoleSet allowed_roles, StreamHandler handler);
@@ -107,6 +114,11 @@ class RpcServer {
     StreamHandler handler;
   };
 
+  // Returns the port that the client has selected, if any. `state` then has what its server needs.
+  Task<std::optional<uint16_t>> ServeConnection(Stream& stream, ServerConnectionState& state);
+  Task<> ServeOwnedStream(std::unique_ptr<Stream> stream, ServerConnectionState state);
+  void JoinGroup(uint16_t port);
+  void AdoptConnection(const std::shared_ptr<TransferredConnection>& connection);
   void StartHeartbeats();
   Task<> SendHeartbeats();
 
@@ -118,7 +130,11 @@ class RpcServer {
   size_t call_count_ = 0;
   uint64_t unacknowledged_bytes_ = 0;
   Signal call_ended_;
+  std::vector<uint16_t> group_ports_;
+  // Expires with the server, which a posted function may outlive.
+  std::shared_ptr<RpcServer*> self_ = std::make_shared<RpcServer*>(this);
   TaskGroup heartbeat_task_;
+  TaskGroup adopted_connections_;
   TaskGroup listeners_;
 };
 

@@ -1,5 +1,6 @@
 #include "rpc/server_connection.h"
 
+#include <cstring>
 #include <functional>
 #include <list>
 #include <optional>
@@ -39,6 +40,10 @@ class ServerConnection::Call final : public ServerCall {
 
   [[nodiscard]] const Message& request() const override { return request_; }
   [[nodiscard]] const PeerIdentity& peer() const override { return connection_.stream_.peer(); }
+  [[nodiscard]] uint64_t GetClientId() const override {
+    const uint64_t id = connection_.state_.client_id.value_or(0);
+    return id != 0 ? id : reinterpret_cast<uintptr_t>(&peer());
+  }
 
   Task<> Send(Message reply, TimePoint deadline) override {
     return SendFrame(FrameType::kReply, std::move(reply), deadline);
@@ -50,7 +55,7 @@ class ServerConnection::Call final : public ServerCall {
   }
 
   [[nodiscard]] size_t GetPreferredPayloadSize() const override {
-    return connection_.sender_.preferred_payload_size();
+    return connection_.sender_.GetPreferredPayloadSize();
   }
 
   void SetLastReply(Message reply, TimePoint deadline) override {
@@ -159,20 +164,25 @@ class ServerConnection::Call final : public ServerCall {
   TaskGroup task_;
 };
 
-ServerConnection::ServerConnection(RpcServer& server, Stream& stream)
+ServerConnection::ServerConnection(RpcServer& server, Stream& stream, ServerConnectionState& state)
     : server_(server),
       stream_(stream),
+      state_(state),
       sender_(server.runtime_.clock(), stream, server.options_.zero_copy_memory,
-              server.unacknowledged_bytes_) {}
+              server.unacknowledged_bytes_, state.sender) {
+  writer_.set_sends_unencrypted_payloads(state.sender.sends_unencrypted_payloads);
+}
 
 ServerConnection::~ServerConnection() = default;
 
-Task<Error> ServerConnection::Serve() {
+Task<std::optional<uint16_t>> ServerConnection::Serve() {
   const auto write_batch = [this](const FrameBatch& batch) {
     last_write_time_ = server_.runtime_.clock().Now();
     return sender_.WriteBatch(batch);
   };
-  return WhenAny(ReceiveFrames(), writer_.WriteFrames(write_batch));
+  co_await WhenAny(ReceiveFrames(), writer_.WriteFrames(write_batch));
+  state_.sender = sender_.state();
+  co_return selected_port_;
 }
 
 bool ServerConnection::SendHeartbeatIfSilent(TimePoint silence_start) {
@@ -184,26 +194,27 @@ bool ServerConnection::SendHeartbeatIfSilent(TimePoint silence_start) {
 }
 
 Task<Error> ServerConnection::ReceiveFrames() {
-  FrameReader reader(stream_, server_.runtime_.clock());
   while (true) {
-    auto frame = co_await reader.ReadHeader();
+    auto frame = co_await reader_.ReadHeader();
     // The reply tells a TLS client that this server does not use TLS. It would retry after a reset.
-    if (GetErrorCode(frame) == ErrorCode::kPermissionDenied && reader.received_bytes() == 0)
+    if (GetErrorCode(frame) == ErrorCode::kPermissionDenied && reader_.received_bytes() == 0)
       co_await writer_.Send(MakeErrorFrame(0, frame.error()), FrameWriter::kUrgent);
     if (!frame) co_return frame.error();
     const FramePrefix prefix = frame->prefix;
     const auto call = calls_.find(prefix.call_id);
     Status status;
     if (prefix.type == FrameType::kAcknowledgement) {
-      sender_.HandleAcknowledgement(prefix.call_id);
+      HandleAcknowledgement(*frame);
+    } else if (prefix.type == FrameType::kSelectPort && server_.options_.group != nullptr) {
+      co_return co_await ReleaseStream(static_cast<uint16_t>(prefix.call_id));
     } else if (prefix.type == FrameType::kCancel) {
       if (call != calls_.end()) calls_.erase(call);
     } else if (prefix.type == FrameType::kUpdate && prefix.payload_size > 0) {
-      status = co_await ReceiveCallPayload(reader, prefix);
+      status = co_await ReceiveCallPayload(prefix);
     } else if (prefix.type == FrameType::kUpdate && prefix.header_size <= kMaxUpdateSize) {
       if (call != calls_.end()) call->second->DeliverUpdate(std::move(frame->message.header));
     } else if (prefix.type == FrameType::kRequest && call == calls_.end()) {
-      status = co_await ReceiveRequest(reader, std::move(*frame));
+      status = co_await ReceiveRequest(std::move(*frame));
     } else {
       co_return Error{ErrorCode::kMalformedData, "unexpected frame from " + stream_.peer().address};
     }
@@ -211,10 +222,41 @@ Task<Error> ServerConnection::ReceiveFrames() {
   }
 }
 
-Task<Status> ServerConnection::ReceiveRequest(FrameReader& reader, Frame request) {
+void ServerConnection::HandleAcknowledgement(const Frame& frame) {
+  sender_.HandleAcknowledgement(frame.prefix.call_id);
+  const Buffer& header = frame.message.header;
+  if (header.size() != sizeof(uint64_t) || state_.client_id) return;
+  std::memcpy(&state_.client_id.emplace(), header.data(), header.size());
+  const uint16_t offered = frame.prefix.code;
+  Frame answer{{.type = FrameType::kReply}};
+  if (const ServerGroup* group = server_.options_.group;
+      group != nullptr && (offered & kSelectsPorts) != 0) {
+    const std::vector<uint16_t> ports = group->GetPorts();
+    if (ports.size() > 1 || (offered & kSharesBetweenThreads) != 0) {
+      answer.prefix.code |= kSelectsPorts;
+      answer.message.header = Buffer::Copy(std::as_bytes(std::span(ports)));
+    }
+  }
+  if ((offered & kAllowsUnencryptedPayloads) != 0 && stream_.AllowsUnencryptedPayloads()) {
+    answer.prefix.code |= kAllowsUnencryptedPayloads;
+    sender_.AllowUnencryptedPayloads();
+    writer_.set_sends_unencrypted_payloads(true);
+  }
+  if (answer.prefix.code != 0) writer_.Enqueue(std::move(answer), FrameWriter::kUrgent);
+}
+
+// The client has no calls, so it discards whatever this server has sent or would still send.
+Task<Error> ServerConnection::ReleaseStream(uint16_t port) {
+  calls_.clear();
+  co_await writer_.DiscardQueuedFrames();
+  selected_port_ = port;
+  co_return Error{ErrorCode::kCancelled};
+}
+
+Task<Status> ServerConnection::ReceiveRequest(Frame request) {
   const uint64_t call_id = request.prefix.call_id;
   request.message.payload = Buffer::Allocate(request.prefix.payload_size);
-  const Status received = co_await reader.ReadPayload(request.message.payload.span());
+  const Status received = co_await reader_.ReadPayload(request.message.payload.span());
   if (!received) co_return received;
   if (const Status started = StartCall(std::move(request)); !started) {
     // Waiting here stops a client that sends requests without reading the refusals.
@@ -223,10 +265,10 @@ Task<Status> ServerConnection::ReceiveRequest(FrameReader& reader, Frame request
   co_return {};
 }
 
-Task<Status> ServerConnection::ReceiveCallPayload(FrameReader& reader, FramePrefix prefix) {
+Task<Status> ServerConnection::ReceiveCallPayload(FramePrefix prefix) {
   while (queued_payload_bytes_ >= kMaxQueuedPayloadBytes) co_await payload_dequeued_.Wait();
   Buffer payload = Buffer::Allocate(prefix.payload_size);
-  const Status status = co_await reader.ReadPayload(payload.span());
+  const Status status = co_await reader_.ReadPayload(payload.span());
   const auto call = calls_.find(prefix.call_id);
   if (status && call != calls_.end()) call->second->DeliverPayload(std::move(payload));
   co_return status;

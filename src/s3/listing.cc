@@ -117,6 +117,15 @@ Result<S3ListPage> ParseListResponse(std::string_view body) {
     }
     page.objects.push_back({std::move(*key), *size, contents.child_value("ETag"), *time});
   }
+  for (const pugi::xml_node entry : root.children("CommonPrefixes")) {
+    Result<std::string> prefix = entry.child_value("Prefix");
+    if (is_encoded) prefix = DecodeUrlComponent(*prefix);
+    if (!prefix) {
+      return MakeError(ErrorCode::kMalformedData, "malformed listing entry for prefix {:?}",
+                       entry.child_value("Prefix"));
+    }
+    page.common_prefixes.push_back(std::move(*prefix));
+  }
   if (root.child("IsTruncated").text().as_bool()) {
     page.continuation = root.child_value("NextContinuationToken");
     if (page.continuation->empty()) {

@@ -48,7 +48,7 @@ Result<S3ListQuery> ParseListQuery(const HttpTarget& target);
 Result<HttpResponse> MakeListResponse(const std::string& bucket, const HttpTarget& target,
                                       const S3ListQuery& query, const S3ListPage& page);
 
-// The client side, for ListObjectsV2 without a delimiter.
+// The client side, for ListObjectsV2.
 Result<S3ListPage> ParseListResponse(std::string_view body);
 
 // Returns the ids of the versions and delete markers of `key` in a ListObjectVersions response.

@@ -36,6 +36,7 @@ class SimStream final : public Stream {
   Task<Status> WriteParts(std::span<const ByteView> parts) override;
   Task<Status> Handshake() override { co_return Status{}; }
   [[nodiscard]] const PeerIdentity& peer() const override { return peer_; }
+  [[nodiscard]] bool IsClosed() const override { return input_->is_closed; }
 
  private:
   Task<Status> WriteSegment(Buffer segment);

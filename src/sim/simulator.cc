@@ -14,7 +14,7 @@ SimProcess::SimProcess(Simulator& simulator, SimMachine& machine)
 
 Task<> SimProcess::RunOnWorker(std::move_only_function<void()> function) {
   function();
-  co_await clock_.Sleep(1us);
+  co_await clock_.Sleep(worker_delay_);
 }
 
 SimMachine::SimMachine(Simulator& simulator, const std::string& name)

@@ -29,6 +29,8 @@ class SimProcess final : public Runtime {
 
   // While paused, as by SIGSTOP, none of its sleeps, socket or disk operations completes.
   void SetPaused(bool is_paused) { clock_.SetPaused(is_paused); }
+  // Delays the results of workers, as the ready sockets of a saturated thread do.
+  void set_worker_delay(Duration delay) { worker_delay_ = delay; }
   SimMachine& machine() { return machine_; }
 
   SimClock& clock() override { return clock_; }
@@ -41,6 +43,7 @@ class SimProcess final : public Runtime {
   SimMachine& machine_;
   SimClock clock_;
   Random random_;
+  Duration worker_delay_ = 1us;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Disk> disk_;
 };

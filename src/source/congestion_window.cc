@@ -95,10 +95,10 @@ void CongestionWindow::SetWindow(Flow& flow, double window) {
   flow.ApplyLimit();
 }
 
-CongestionWindow::Read::Read(CongestionWindow& owner, Urgency urgency, Demand* demanded,
-                             size_t byte_count, Duration lateness)
+CongestionWindow::Read::Read(CongestionWindow& owner, SchedulingParameters scheduling,
+                             Demand* demanded, size_t byte_count, Duration lateness)
     : owner_(owner),
-      urgency_(urgency),
+      scheduling_(scheduling),
       demanded_(demanded),
       byte_count_(byte_count),
       is_late_(lateness > kMaxLateness) {
@@ -108,14 +108,15 @@ CongestionWindow::Read::Read(CongestionWindow& owner, Urgency urgency, Demand* d
 CongestionWindow::Read::~Read() { LeaveFlow(); }
 
 bool CongestionWindow::Read::IsDemanded() const {
-  return urgency_.priority == Priority::kDemand || (demanded_ != nullptr && demanded_->is_set());
+  return scheduling_.priority == Priority::kDemand || (demanded_ != nullptr && demanded_->is_set());
 }
 
 void CongestionWindow::Read::JoinFlow() {
   const TimePoint now = owner_.clock_.Now();
-  if (demanded_ != nullptr && demanded_->is_set()) urgency_.RaiseToDemand(demanded_->deadline());
-  urgency_.needed_at = urgency_.GetDeadline(now);  // A later AcquireSlot() keeps the position.
-  const FlowKey key{urgency_.job_id, GetSizeClass(byte_count_), IsDemanded()};
+  if (demanded_ != nullptr && demanded_->is_set()) scheduling_.RaiseToDemand(demanded_->deadline());
+  scheduling_.needed_at =
+      scheduling_.GetDeadline(now);  // A later AcquireSlot() keeps the position.
+  const FlowKey key{scheduling_.job_id, GetSizeClass(byte_count_), IsDemanded()};
   const double window =
       now < owner_.latest_window_expiry_time_ ? owner_.latest_window_ : kInitialWindow;
   flow_ = &owner_.flows_.try_emplace(key, owner_.clock_, key, window).first->second;
@@ -150,7 +151,7 @@ Task<> CongestionWindow::Read::AcquireSlot() {
 }
 
 Task<bool> CongestionWindow::Read::WaitForSlot() {
-  slot_ = co_await flow_->slots.Acquire(urgency_);
+  slot_ = co_await flow_->slots.Acquire(scheduling_);
   if (const Duration delay = flow_->GetPacingDelay(); delay > 0s) {
     co_await WaitUntil(owner_.clock_, owner_.clock_.Now() + delay, flow_->pacing_ended);
   }

@@ -13,7 +13,7 @@
 namespace tidepool {
 
 // Delay-based congestion control for a store that has no fair queue, and gives no errors when it or
-// its link is overloaded. See journal/s3-overload.md.
+// its link is overloaded. See journal/design/s3-overload.md.
 //
 // A flow is one job's reads of similar size. Each read scales its flow's window by the ratio of the
 // DelayTarget to its own duration, or to its age while it runs. The smallest windows are paced.
@@ -60,8 +60,8 @@ class CongestionWindow {
   class Read {
    public:
     // `lateness` is how long the read was overdue when it reached the SourceStore.
-    Read(CongestionWindow& owner, Urgency urgency, Demand* demanded, size_t byte_count,
-         Duration lateness);
+    Read(CongestionWindow& owner, SchedulingParameters scheduling, Demand* demanded,
+         size_t byte_count, Duration lateness);
     Read(Read&&) = delete;
     ~Read();
 
@@ -95,7 +95,7 @@ class CongestionWindow {
     [[nodiscard]] bool HasStandingDelay() const;
 
     CongestionWindow& owner_;
-    Urgency urgency_;
+    SchedulingParameters scheduling_;
     Demand* demanded_;
     size_t byte_count_;
     bool is_late_;

@@ -23,7 +23,7 @@ class CongestionWindowTest : public ::testing::Test {
  protected:
   struct Request {
     size_t byte_count = kLargeSize;
-    Urgency urgency;
+    SchedulingParameters scheduling;
     Duration lateness{};
     Demand* demanded = nullptr;
   };
@@ -33,7 +33,7 @@ class CongestionWindowTest : public ::testing::Test {
   // Returns the latency.
   Task<Duration> RunRead(CongestionWindow& window, Request request) {
     const TimePoint start_time = clock_.Now();
-    CongestionWindow::Read read(window, request.urgency, request.demanded, request.byte_count,
+    CongestionWindow::Read read(window, request.scheduling, request.demanded, request.byte_count,
                                 request.lateness);
     co_await read.AcquireSlot();
     read.RecordSend();
@@ -140,7 +140,7 @@ TEST_F(CongestionWindowTest, UnansweredRequestsLowerTheWindowButExplainNoSilence
   read.RecordSend();
   simulator_.RunFor(5s);
   read.RecordAge();
-  StartReaders(window, 16, {.urgency = {.priority = Priority::kPrefetch}});
+  StartReaders(window, 16, {.scheduling = {.priority = Priority::kPrefetch}});
   simulator_.RunFor(1s);
   EXPECT_EQ(pending_count_, 1 + 2);
   EXPECT_LT(window.congestion_end_time(), clock_.Now());
@@ -170,22 +170,22 @@ TEST_F(CongestionWindowTest, OnlyReadsThatArriveOnTimeHaveAReserve) {
   StartReaders(window, 8, {.lateness = 10s});
   simulator_.RunFor(10s);
   EXPECT_LT(MeasureReadRate(10s), 0.5);
-  StartReaders(window, 8, {.urgency = {.job_id = 2}});
+  StartReaders(window, 8, {.scheduling = {.job_id = 2}});
   EXPECT_GE(MeasureReadRate(10s + 1ms), 4);
 }
 
 TEST_F(CongestionWindowTest, ADemandedPrefetchPassesTheOtherPrefetches) {
   CongestionWindow& window = AddWarmHost();
   service_time_ = 5s;
-  const Urgency prefetch{.priority = Priority::kPrefetch};
-  StartReaders(window, 32, {.urgency = prefetch});
+  const SchedulingParameters prefetch{.priority = Priority::kPrefetch};
+  StartReaders(window, 32, {.scheduling = prefetch});
   simulator_.RunFor(12s);
   Demand demanded;
   tasks_.Spawn([&]() -> Task<> {
     co_await clock_.Sleep(1s);
     demanded.Advance(clock_.Now());
   });
-  EXPECT_EQ(simulator_.Run(RunRead(window, {.urgency = prefetch, .demanded = &demanded})),
+  EXPECT_EQ(simulator_.Run(RunRead(window, {.scheduling = prefetch, .demanded = &demanded})),
             1s + service_time_);
 }
 
@@ -193,7 +193,7 @@ TEST_F(CongestionWindowTest, AnOverdueReadDoesNotWaitForOlderOnesThatArriveAfter
   CongestionWindow& window = AddWarmHost();
   workers_.SetCapacity(1);
   service_time_ = 200ms;
-  StartReaders(window, 32, {.urgency = {.needed_at = clock_.Now()}});
+  StartReaders(window, 32, {.scheduling = {.needed_at = clock_.Now()}});
   simulator_.RunFor(10s);
   EXPECT_LE(simulator_.Run(RunRead(window, {})), 33 * service_time_);
 }
@@ -229,7 +229,7 @@ TEST_F(CongestionWindowTest, OneReadWithinTheOrdinaryTargetRestoresIt) {
   StartReaders(window, 64, {});
   simulator_.RunFor(2min);
   service_time_ = 500ms;
-  simulator_.Run(RunRead(window, {.urgency = {.job_id = 2}}));
+  simulator_.Run(RunRead(window, {.scheduling = {.job_id = 2}}));
   service_time_ = 1500ms;
   simulator_.RunFor(15s);
   EXPECT_LE(pending_count_, 2);

@@ -23,12 +23,6 @@ constexpr int kMaxRenameAttemptCount = 16;
 // Blobs leave this much space for the records that deletion writes before it frees any blob.
 constexpr uint64_t kReservedSize = 16 * kMiB;
 
-Task<Status> RemoveKey(Disk& disk, std::string_view root, std::string_view key) {
-  if (const std::optional<BlobPath> path = FindBlobPath(root, key))
-    return disk.RemoveBelow(path->blob_directory, path->relative_path);
-  return disk.Remove(std::format("{}/{}", root, key));
-}
-
 std::string GetParentPath(const std::string& path) {
   return std::filesystem::path(path).parent_path();
 }
@@ -231,22 +225,6 @@ Task<Result<std::vector<SourceObject>>> DirectoryStore::List(SourceListing& list
   co_return co_await ListFiles(runtime_.disk(), root_, listing);
 }
 
-Task<Result<DeleteOutcome>> DirectoryStore::Delete(std::string key) {
-  const auto path = GetPath(key);
-  if (!path) co_return std::unexpected(path.error());
-  const Status removed = co_await RemoveKey(runtime_.disk(), root_, key);
-  if (!removed && !HasErrorCode(removed, ErrorCode::kNotFound))
-    co_return std::unexpected(removed.error());
-  const Status synced = co_await SyncAncestors(key);
-  for (const std::string& directory : GetAncestors(key)) {
-    if (!removed || directory == root_) break;
-    // Prunes empty directories. The trailing slash keeps the call from removing a file.
-    const std::string prefix = directory.substr(root_.size() + 1) + "/";
-    if (!co_await RemoveKey(runtime_.disk(), root_, prefix)) break;
-  }
-  co_return synced.transform([] { return DeleteOutcome::kFreed; });
-}
-
 Task<Result<std::unique_ptr<File>>> DirectoryStore::OpenForReading(std::string_view key,
                                                                    FileOptions options) {
   const auto path = GetPath(key);
@@ -341,10 +319,14 @@ std::vector<std::string> DirectoryStore::GetAncestors(std::string_view key) cons
 
 // Every ancestor is synced, because another writer may have created it without syncing it yet.
 Task<Status> DirectoryStore::SyncAncestors(std::string_view key) {
-  const std::vector<std::string> ancestors = GetAncestors(key);
+  return SyncDirectories(GetAncestors(key));
+}
+
+Task<Status> DirectoryStore::SyncDirectories(std::vector<std::string> paths) {
+  constexpr size_t kSyncConcurrency = 16;
   co_return co_await ForEachConcurrently(
-      ancestors.size(), ancestors.size(), [&](size_t index) -> Task<Status> {
-        const Status status = co_await runtime_.disk().SyncDirectory(ancestors[index]);
+      paths.size(), kSyncConcurrency, [&](size_t index) -> Task<Status> {
+        const Status status = co_await runtime_.disk().SyncDirectory(paths[index]);
         co_return HasErrorCode(status, ErrorCode::kNotFound) ? Status() : status;
       });
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -50,6 +51,7 @@ class DirectoryStore final : public SourceBackend {
   Task<Result<SourceObject>> Stat(std::string key) override;
   Task<Result<std::vector<SourceObject>>> List(SourceListing& listing) override;
   Task<Result<DeleteOutcome>> Delete(std::string key) override;
+  Task<Result<DeleteResults>> DeleteObjects(DeleteBatch batch) override;
   [[nodiscard]] TimePoint GetLastResponseTime() const override { return last_response_time_; }
 
   struct OpenedObject {
@@ -77,13 +79,20 @@ class DirectoryStore final : public SourceBackend {
   // Returns whether the directory of `key` exists.
   Task<bool> RevalidateAncestors(std::string_view key);
   Task<Status> SyncAncestors(std::string_view key);
+  // Ignores the `paths` that do not exist.
+  Task<Status> SyncDirectories(std::vector<std::string> paths);
   Task<> RemoveIdleUploads(Duration min_age);
+  // Returns whether the file of `key` existed. See DeleteBatch for `required_key`.
+  Task<Result<bool>> RemoveFile(const std::string& key, const std::string& required_key);
+  // Removes those of `paths` that are or become empty.
+  Task<> PruneDirectories(const std::set<std::string>& paths);
 
   Runtime& runtime_;
   std::string root_;  // Without a trailing slash.
   FileOptions read_options_;
   Semaphore prepare_lock_{1};
   bool is_prepared_ = false;
+  Semaphore removals_{16};  // Leaves the other disk workers to reads and uploads.
   TimePoint last_response_time_;
   TaskGroup cleanup_tasks_;
 };

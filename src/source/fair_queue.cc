@@ -10,20 +10,26 @@ namespace tidepool {
 namespace {
 
 constexpr Duration kStarvationDelay = 5s;
+// Deadlines in one such interval or in adjacent ones differ only by the time of their issue.
+constexpr Duration kDeadlineResolution = 50ms;
+
+TimePoint RoundDeadline(TimePoint deadline) {
+  return deadline - (deadline.time_since_epoch() % kDeadlineResolution);
+}
 
 }  // namespace
 
 // A waiting Acquire(). It stays in the queue until it is granted or destroyed.
 class FairQueue::Request {
  public:
-  Request(FairQueue& queue, const Urgency& urgency, size_t cost)
+  Request(FairQueue& queue, const SchedulingParameters& scheduling, size_t cost)
       : queue_(queue),
-        job_(queue.jobs_.try_emplace(urgency.job_id).first),
+        job_(queue.jobs_.try_emplace(scheduling.job_id).first),
         cost_(cost),
-        urgency_(urgency) {
+        scheduling_(scheduling) {
     Job& job = job_->second;
     if (job.requests.empty()) job.finish_tag = queue_.virtual_time_ + cost;
-    entry_ = job.requests.emplace(urgency.GetDeadline(queue.clock_.Now()), this);
+    entry_ = job.requests.emplace(scheduling.GetDeadline(queue.clock_.Now()), this);
     AddWaitEntry(std::max(queue.clock_.Now(), entry_->first));
     ++queue_.waiting_count_;
   }
@@ -39,7 +45,7 @@ class FairQueue::Request {
   void RaiseToDemand(TimePoint deadline) {
     if (is_granted_) return;
     if (deadline < entry_->first) {
-      urgency_.RaiseToDemand(deadline);
+      scheduling_.RaiseToDemand(deadline);
       job_->second.requests.erase(entry_);
       entry_ = job_->second.requests.emplace(deadline, this);
       const TimePoint wait_start = wait_entry_->first;
@@ -49,10 +55,14 @@ class FairQueue::Request {
     queue_.GrantRequests();  // An early request may also have become due with time.
   }
 
-  void Grant(bool is_early) {
+  [[nodiscard]] Claim GetClaim(TimePoint now) const {
+    return {job_->first, cost_, scheduling_.batch_id, entry_->first, IsEarly(now)};
+  }
+
+  void Grant(const Claim& claim) {
     Dequeue();
     is_granted_ = true;
-    permit_ = queue_.Grant(job_->first, cost_, urgency_.batch_id, is_early);
+    permit_ = queue_.Grant(claim);
     waiter_.Wake();
   }
 
@@ -66,11 +76,11 @@ class FairQueue::Request {
     co_return std::move(permit_);
   }
 
-  [[nodiscard]] const Urgency& urgency() const { return urgency_; }
+  [[nodiscard]] const SchedulingParameters& scheduling() const { return scheduling_; }
   [[nodiscard]] size_t cost() const { return cost_; }
   // The deadline of a request that has waited for kMaxLeadTime makes it due.
   [[nodiscard]] bool IsEarly(TimePoint now) const {
-    return urgency_.IsEarly(now) && entry_->first > now + kDueLeadTime;
+    return scheduling_.IsEarly(now) && entry_->first > now + kDueLeadTime;
   }
 
  private:
@@ -89,7 +99,7 @@ class FairQueue::Request {
   RequestsByDeadline::iterator entry_;
   RequestsByDeadline::iterator wait_entry_;
   size_t cost_;
-  Urgency urgency_;
+  SchedulingParameters scheduling_;
   bool is_granted_ = false;
   Permit permit_;
   Waiter waiter_;
@@ -100,19 +110,22 @@ void FairQueue::Releaser::operator()(FairQueue* queue) const {
   --job->second.permit_count;
   job->second.held_cost -= cost;
   if (is_early) job->second.early_cost -= cost;
+  auto& costs = job->second.held_cost_by_deadline;
+  if (const auto entry = costs.find(deadline); entry != costs.end()) {
+    entry->second -= cost;
+    if (entry->second == 0) costs.erase(entry);
+  }
   queue->used_cost_ -= cost;
   queue->EraseIfIdle(job);
   queue->GrantRequests();
 }
 
-Task<FairQueue::Permit> FairQueue::Acquire(Urgency urgency, size_t cost, Demand* demanded,
+Task<FairQueue::Permit> FairQueue::Acquire(SchedulingParameters scheduling, size_t cost,
+                                           Demand* demanded,
                                            std::function<Task<>()> wait_for_withdrawal) {
-  const bool is_early = urgency.IsEarly(clock_.Now());
-  if (waiting_count_ == 0 && CanGrant(urgency.job_id, cost, urgency.batch_id, is_early)) {
-    co_return Grant(urgency.job_id, cost, urgency.batch_id, is_early);
-  }
-  if (demanded != nullptr && demanded->is_set()) urgency.RaiseToDemand(demanded->deadline());
-  Request request(*this, urgency, cost);
+  if (Permit permit = TryAcquire(scheduling, cost)) co_return permit;
+  if (demanded != nullptr && demanded->is_set()) scheduling.RaiseToDemand(demanded->deadline());
+  Request request(*this, scheduling, cost);
   GrantRequests();
   TaskGroup tasks;
   if (demanded != nullptr) {
@@ -122,32 +135,55 @@ Task<FairQueue::Permit> FairQueue::Acquire(Urgency urgency, size_t cost, Demand*
   co_return co_await request.WaitForGrant();
 }
 
+FairQueue::Permit FairQueue::TryAcquire(const SchedulingParameters& scheduling, size_t cost) {
+  const TimePoint now = clock_.Now();
+  const Claim claim{scheduling.job_id, cost, scheduling.batch_id, scheduling.GetDeadline(now),
+                    scheduling.IsEarly(now)};
+  return waiting_count_ == 0 && CanGrant(claim) ? Grant(claim) : Permit();
+}
+
 void FairQueue::SetCapacity(size_t capacity) {
   capacity_ = capacity;
   GrantRequests();
 }
 
-bool FairQueue::CanGrant(uint64_t job_id, size_t cost, uint64_t batch_id, bool is_early) const {
-  if (used_cost_ == 0 || used_cost_ + cost <= capacity_) return true;
-  if (used_cost_ + cost > 2 * capacity_) return false;
-  const bool continues_batch = batch_id != 0 && batch_id == latest_batch_id_;
-  if (sharing_ == Sharing::kStrict) return continues_batch;
-  const auto job = jobs_.find(job_id);
+bool FairQueue::CanGrant(const Claim& claim) const {
+  const size_t total_cost = used_cost_ + claim.cost;
+  if (used_cost_ == 0 || total_cost <= capacity_) return true;
+  const auto job = jobs_.find(claim.job_id);
+  const bool overtakes = job != jobs_.end() && CanOvertake(job->second, claim);
+  if (overtakes && sharing_ == Sharing::kOvertake) return true;
+  if (total_cost > 2 * capacity_) return false;
+  const bool continues_batch = claim.batch_id != 0 && claim.batch_id == latest_batch_id_;
+  if (sharing_ != Sharing::kReserveShares) return continues_batch;
   const size_t due_cost = job == jobs_.end() ? 0 : job->second.held_cost - job->second.early_cost;
-  if (!is_early && due_cost == 0) return true;
-  if (used_cost_ + cost > capacity_ + (capacity_ / 2)) return false;
-  return continues_batch || (!is_early && due_cost + cost <= capacity_ / jobs_.size());
+  if (!claim.is_early && due_cost == 0) return true;
+  if (total_cost > capacity_ + (capacity_ / 2)) return false;
+  return continues_batch || overtakes ||
+         (!claim.is_early && due_cost + claim.cost <= capacity_ / jobs_.size());
 }
 
-FairQueue::Permit FairQueue::Grant(uint64_t job_id, size_t cost, uint64_t batch_id, bool is_early) {
-  is_early &= sharing_ == Sharing::kReserveShares;
-  latest_batch_id_ = batch_id;
-  Job& job = jobs_[job_id];
+bool FairQueue::CanOvertake(const Job& job, const Claim& claim) const {
+  if (claim.is_early) return false;
+  size_t later_cost = 0;
+  for (const auto& [deadline, cost] : job.held_cost_by_deadline | std::views::reverse) {
+    if (deadline <= claim.deadline + kDeadlineResolution) break;
+    later_cost += cost;
+  }
+  return used_cost_ - later_cost + claim.cost <= capacity_;
+}
+
+FairQueue::Permit FairQueue::Grant(Claim claim) {
+  claim.is_early &= sharing_ == Sharing::kReserveShares;
+  claim.deadline = RoundDeadline(claim.deadline);
+  latest_batch_id_ = claim.batch_id;
+  Job& job = jobs_[claim.job_id];
   ++job.permit_count;
-  job.held_cost += cost;
-  if (is_early) job.early_cost += cost;
-  used_cost_ += cost;
-  return {this, Releaser{job_id, cost, is_early}};
+  job.held_cost += claim.cost;
+  if (claim.is_early) job.early_cost += claim.cost;
+  if (sharing_ != Sharing::kStrict) job.held_cost_by_deadline[claim.deadline] += claim.cost;
+  used_cost_ += claim.cost;
+  return {this, Releaser{claim.job_id, claim.cost, claim.deadline, claim.is_early}};
 }
 
 // Other hosts can keep supplying older deadlines from their backlogs, so deadline order alone would
@@ -155,7 +191,7 @@ FairQueue::Permit FairQueue::Grant(uint64_t job_id, size_t cost, uint64_t batch_
 FairQueue::Request& FairQueue::SelectRequest(const Job& job) const {
   Request& earliest = *job.requests.begin()->second;
   const bool continues_batch =
-      latest_batch_id_ != 0 && earliest.urgency().batch_id == latest_batch_id_;
+      latest_batch_id_ != 0 && earliest.scheduling().batch_id == latest_batch_id_;
   if (continues_batch || !job.was_grant_in_deadline_order) return earliest;
   const auto& [wait_start, oldest] = *job.requests_by_wait_start.begin();
   return clock_.Now() - wait_start > kStarvationDelay ? *oldest : earliest;
@@ -171,13 +207,13 @@ void FairQueue::GrantRequests() {
                       job.held_cost - (is_early ? 0 : job.early_cost), job.finish_tag);
   };
   while (waiting_count_ > 0) {
-    auto& [job_id, job] = *std::ranges::min_element(jobs_, {}, get_rank);
+    Job& job = std::ranges::min_element(jobs_, {}, get_rank)->second;
     Request& request = SelectRequest(job);
-    const bool is_early = request.IsEarly(now);
-    if (!CanGrant(job_id, request.cost(), request.urgency().batch_id, is_early)) return;
+    const Claim claim = request.GetClaim(now);
+    if (!CanGrant(claim)) return;
     virtual_time_ = std::max(virtual_time_, job.finish_tag);
     job.was_grant_in_deadline_order = &request == job.requests.begin()->second;
-    request.Grant(is_early);
+    request.Grant(claim);
     if (!job.requests.empty())
       job.finish_tag = virtual_time_ + job.requests.begin()->second->cost();
   }

@@ -12,9 +12,10 @@ namespace {
 class FairQueueTest : public ::testing::Test {
  protected:
   // Queues a request that appends `name` to the grant order.
-  void AddRequest(char name, Urgency urgency, size_t cost = 1, Demand* demanded = nullptr) {
+  void AddRequest(char name, SchedulingParameters scheduling, size_t cost = 1,
+                  Demand* demanded = nullptr) {
     tasks_.Spawn([=, this]() -> Task<> {
-      const auto permit = co_await queue_.Acquire(urgency, cost, demanded);
+      const auto permit = co_await queue_.Acquire(scheduling, cost, demanded);
       grant_order_ += name;
       co_await simulator_.clock().Sleep(1ms);
     });
@@ -119,6 +120,27 @@ TEST_F(FairQueueTest, CancellationReturnsAGrantThatWasNotYetDelivered) {
   tasks_.CancelAll();
   AddRequest('a', {});
   EXPECT_EQ(DrainQueue(), "a");
+}
+
+TEST_F(FairQueueTest, ADueRequestDoesNotWaitForPermitsWithLaterDeadlines) {
+  const TimePoint now = simulator_.clock().Now();
+  for (const auto& [sharing, expected_cost] :
+       {std::pair(FairQueue::Sharing::kStrict, 4), std::pair(FairQueue::Sharing::kOvertake, 12),
+        std::pair(FairQueue::Sharing::kReserveShares, 6)}) {
+    FairQueue queue(simulator_.clock(), 4, sharing);
+    std::vector<FairQueue::Permit> permits;
+    TaskGroup requests;
+    // The last two deadlines are too close for either to overtake the other.
+    for (const Duration delay : {900ms, 500ms, 140ms, 110ms}) {
+      for (int index = 0; index < 5; ++index) {
+        requests.Spawn([&, delay]() -> Task<> {
+          permits.push_back(co_await queue.Acquire({.needed_at = now + delay}));
+        });
+      }
+      simulator_.RunFor(1ms);
+    }
+    EXPECT_EQ(queue.used_cost(), expected_cost);
+  }
 }
 
 TEST_F(FairQueueTest, ReservedSharesDoNotWaitForAJobThatHoldsTheCapacity) {

@@ -9,7 +9,7 @@ namespace tidepool {
 
 // Decides when a delay that the smallest windows do not remove is an S3 store's own latency, and
 // derives a delay target from it. One instance observes reads of similar size. See
-// journal/bug-s3-slow-store-stays-throttled.md. Not thread-safe.
+// journal/bugs/s3-slow-store-stays-throttled.md. Not thread-safe.
 class LatencyEstimator {
  public:
   struct Sample {

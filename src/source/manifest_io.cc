@@ -26,8 +26,8 @@ PageLoader MakePageLoader(SourceStore& source, Runtime* runtime) {
 }
 
 BlobSink MakeBlobSink(SourceStore& source) {
-  return [&source](std::string name, Buffer bytes, ChunkKind /*kind*/) {
-    return source.Put(std::move(name), {std::move(bytes)}, {});
+  return [&source](Blob blob) {
+    return source.Put(std::move(blob.name), std::move(blob.buffers), {});
   };
 }
 

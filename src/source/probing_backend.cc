@@ -41,6 +41,9 @@ class ProbingBackend final : public SourceBackend {
   Task<Result<DeleteOutcome>> Delete(std::string key) override {
     return backend_->Delete(std::move(key));
   }
+  Task<Result<DeleteResults>> DeleteObjects(DeleteBatch batch) override {
+    return backend_->DeleteObjects(std::move(batch));
+  }
   [[nodiscard]] bool IsLinkSlow() const override { return backend_->IsLinkSlow(); }
   [[nodiscard]] bool IsLinkCongested() const override { return backend_->IsLinkCongested(); }
 
@@ -57,8 +60,8 @@ class ProbingBackend final : public SourceBackend {
     // The writes that waited for a probe share its failure, instead of each timing out in turn.
     if (failure_count != failure_count_) co_return last_failure_;
     Status status;
-    if (!checksum_) status = co_await SelectChecksum(options.urgency);
-    if (status && needs_condition_probe()) status = co_await ProbeCondition(options.urgency);
+    if (!checksum_) status = co_await SelectChecksum(options.scheduling);
+    if (status && needs_condition_probe()) status = co_await ProbeCondition(options.scheduling);
     if (!status) {
       ++failure_count_;
       last_failure_ = status;
@@ -66,11 +69,11 @@ class ProbingBackend final : public SourceBackend {
     co_return status;
   }
 
-  Task<Status> SelectChecksum(Urgency urgency) {
+  Task<Status> SelectChecksum(SchedulingParameters scheduling) {
     const std::string key = std::format("{}{}", kDatasetsPrefix, kChecksumProbeName);
     for (const UploadChecksum checksum : {UploadChecksum::kCrc64, UploadChecksum::kMd5}) {
       const Status status = co_await PutProbe(
-          key, {.urgency = urgency, .checksum = checksum, .declares_wrong_checksum = true});
+          key, {.scheduling = scheduling, .checksum = checksum, .declares_wrong_checksum = true});
       if (status) continue;
       if (status.error().code == ErrorCode::kChecksumMismatch) {
         checksum_ = checksum;
@@ -87,12 +90,12 @@ class ProbingBackend final : public SourceBackend {
         "x-amz-checksum-crc64nvme, so it could acknowledge corrupt data");
   }
 
-  Task<Status> ProbeCondition(Urgency urgency) {
+  Task<Status> ProbeCondition(SchedulingParameters scheduling) {
     // The first write of the first process creates the object.
     for (int attempt = 0; attempt < 2; ++attempt) {
       const Status status =
           co_await PutProbe(std::string(kConditionProbeKey),
-                            {.if_absent = true, .urgency = urgency, .checksum = *checksum_});
+                            {.if_absent = true, .scheduling = scheduling, .checksum = *checksum_});
       if (status) continue;
       honors_condition_ = status.error().code == ErrorCode::kAlreadyExists;
       co_return honors_condition_ ? Status() : status;

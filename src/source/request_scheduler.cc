@@ -26,10 +26,13 @@ constexpr Duration kRecentRefusalAge = 1min;
 class RetryDeadline {
  public:
   RetryDeadline(Runtime& runtime, const RequestPolicy& policy)
-      : runtime_(runtime), timeout_(policy.retry_timeout), progress_(policy.progress) {}
+      : runtime_(runtime),
+        timeout_(policy.retry_timeout),
+        progress_(policy.progress),
+        find_upload_progress_(policy.find_upload_progress) {}
 
   // Follows each failure. Returns whether the request has timed out.
-  Task<bool> CheckExpiry() {
+  Task<bool> CheckExpiry(bool is_refused) {
     if (!timeout_) co_return false;
     const TimePoint now = runtime_.clock().Now();
     if (first_failure_time_ == kNoDeadline) {
@@ -41,6 +44,11 @@ class RetryDeadline {
       const TimePoint progress_time = co_await progress_->FindProgressAfter(min_time);
       query_time_ = deadline_;
       if (progress_time > min_time) RestartTimeout(progress_time);
+    }
+    // A store that knows no drafts refuses this request for as long as another one saturates it.
+    if (now >= deadline_ && is_refused && find_upload_progress_) {
+      const TimePoint progress_time = co_await find_upload_progress_(now - *timeout_);
+      if (progress_time > now - *timeout_) RestartTimeout(progress_time);
     }
     co_return now >= deadline_;
   }
@@ -66,6 +74,7 @@ class RetryDeadline {
   Runtime& runtime_;
   std::optional<Duration> timeout_;
   SharedProgress* progress_;
+  const UploadProgressFinder& find_upload_progress_;
   TimePoint first_failure_time_ = kNoDeadline;
   TimePoint deadline_ = kNoDeadline;
   TimePoint query_time_ = kNoDeadline;
@@ -90,19 +99,21 @@ Task<Status> RequestScheduler::RunWithRetries(RequestPolicy policy, Attempt atte
   Clock& clock = runtime_.clock();
   statistics_.pending_count.Add(1);
   JobQueue& job =
-      job_queues_.try_emplace(policy.urgency.job_id, clock, static_cast<size_t>(concurrency_limit_))
+      job_queues_
+          .try_emplace(policy.scheduling.job_id, clock, static_cast<size_t>(concurrency_limit_))
           .first->second;
   ++job.request_count;
   const boost::scope::defer_guard on_exit([&] {
     statistics_.pending_count.Add(-1);
-    if (--job.request_count == 0) job_queues_.erase(policy.urgency.job_id);
+    if (--job.request_count == 0) job_queues_.erase(policy.scheduling.job_id);
   });
   const TimePoint warning_time = clock.Now() + kWarningDelay;
   RetryDeadline deadline(runtime_, policy);
   while (true) {
-    const auto job_permit = co_await job.queue.Acquire(policy.urgency, 1, policy.demanded);
+    const auto job_permit = co_await job.queue.Acquire(policy.scheduling, 1, policy.demanded);
     while (job.resume_time > clock.Now()) co_await clock.SleepUntil(job.resume_time);
-    const auto shared_permit = co_await shared_queue_.Acquire(policy.urgency, 1, policy.demanded);
+    const auto shared_permit =
+        co_await shared_queue_.Acquire(policy.scheduling, 1, policy.demanded);
     const TimePoint start_time = clock.Now();
     statistics_.request_count.Add();
     const Status status = co_await RunAttempt(job, attempt);
@@ -120,7 +131,7 @@ Task<Status> RequestScheduler::RunWithRetries(RequestPolicy policy, Attempt atte
       RemoveSlot(job);
       last_refusal_time_ = clock.Now();
     }
-    if (co_await deadline.CheckExpiry()) co_return status;
+    if (co_await deadline.CheckExpiry(is_refused)) co_return status;
     if (clock.Now() >= std::max(warning_time, next_warning_time_)) {
       next_warning_time_ = clock.Now() + kWarningInterval;
       LogWarning("retrying source requests",
@@ -167,7 +178,7 @@ Task<std::optional<Status>> RequestScheduler::RunUntilDue(RequestPolicy policy, 
   };
   const auto wait_until_due = [&]() -> Task<std::optional<Status>> {
     Clock& clock = runtime_.clock();
-    const TimePoint due_time = policy.urgency.GetDeadline(clock.Now()) - kDueLeadTime;
+    const TimePoint due_time = policy.scheduling.GetDeadline(clock.Now()) - kDueLeadTime;
     Event never_demanded;
     co_await WaitUntil(clock, due_time,
                        policy.demanded ? policy.demanded->event() : never_demanded);

@@ -18,13 +18,15 @@
 namespace tidepool {
 
 struct RequestPolicy {
-  Urgency urgency;
+  SchedulingParameters scheduling;
   Demand* demanded = nullptr;  // See FairQueue::Acquire.
   // Counts from the first failure. Without it, a request is retried until it is cancelled.
   std::optional<Duration> retry_timeout;
   // Optional, and needs `retry_timeout`, which its progress restarts. Any number of processes may
   // then be retrying, so the backoff grows to a quarter of that timeout.
   SharedProgress* progress = nullptr;
+  // Optional. Its progress restarts `retry_timeout` only after a refusal.
+  UploadProgressFinder find_upload_progress;
 };
 
 // Applies backpressure to the requests for one source endpoint. The concurrency limit decreases

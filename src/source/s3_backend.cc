@@ -14,6 +14,7 @@
 #include "s3/checksum_header.h"
 #include "s3/listing.h"
 #include "source/congestion_window.h"
+#include "source/s3_batch_deletion.h"
 #include "source/s3_client.h"
 #include "source/s3_endpoint.h"
 #include "source/slow_link_detector.h"
@@ -132,36 +133,7 @@ class S3Backend final : public SourceBackend {
   }
 
   Task<Result<std::vector<SourceObject>>> List(SourceListing& listing) override {
-    HttpTarget target = GetObjectTarget("");
-    target.query = {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", listing.prefix}};
-    if (!listing.start_after.empty()) target.query["start-after"] = listing.start_after;
-    std::vector<SourceObject> objects;
-    // With only start-after=NAME/..., MinIO counts the earlier keys of NAME-SUFFIX/ against
-    // max-keys, and reports a short page as the last one.
-    if (!listing.start_after.empty() && listing.start_after == listing.cursor.last_key) {
-      if (listing.cursor.continuation_token.empty()) co_return objects;
-      target.query["continuation-token"] = listing.cursor.continuation_token;
-    }
-    std::string token;
-    // A truncated S3 page may hold fewer keys than requested, or none.
-    while (objects.size() < listing.page_size) {
-      target.query["max-keys"] =
-          std::to_string(std::min(listing.page_size - objects.size(), kMaxS3PageSize));
-      const auto response = co_await client_.Send({"GET", target});
-      if (!response) co_return std::unexpected(response.error());
-      auto page = ParseListResponse(response->body);
-      if (!page) co_return ConvertTransportError(page.error());
-      for (S3ObjectInfo& object : page->objects) {
-        objects.push_back(
-            {std::move(object.key), object.size, object.modification_time, std::move(object.etag)});
-      }
-      token = page->continuation.value_or("");
-      if (token.empty()) break;
-      target.query["continuation-token"] = token;
-    }
-    listing.cursor.continuation_token = std::move(token);
-    listing.cursor.last_key = objects.empty() ? "" : objects.back().key;
-    co_return objects;
+    return ListPage(listing, nullptr);
   }
 
   // In a versioned bucket a plain DELETE frees nothing, and hides the object from later listings.
@@ -186,6 +158,12 @@ class S3Backend final : public SourceBackend {
     co_return AddContext(status.error(),
                          "source.s3.keep_deleted_versions = false needs s3:ListBucketVersions and "
                          "s3:DeleteObjectVersion");
+  }
+
+  Task<Result<DeleteResults>> DeleteObjects(DeleteBatch batch) override {
+    if (removes_versions_)
+      co_return MakeError(ErrorCode::kInvalidArgument, "each key needs a listing of its versions");
+    co_return co_await SendDeleteObjects(client_, GetObjectTarget(""), std::move(batch.keys));
   }
 
   [[nodiscard]] bool IsLinkSlow() const override {
@@ -221,17 +199,58 @@ class S3Backend final : public SourceBackend {
     return {.path = bucket_path_ + "/" + key};
   }
 
+  Task<Result<std::vector<SourceObject>>> ListPage(SourceListing& listing,
+                                                   std::function<void(const S3Error&)> on_error) {
+    HttpTarget target = GetObjectTarget("");
+    target.query = {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", listing.prefix}};
+    if (listing.is_shallow) target.query["delimiter"] = "/";
+    if (!listing.start_after.empty()) target.query["start-after"] = listing.start_after;
+    std::vector<SourceObject> objects;
+    // With only start-after=NAME/..., MinIO counts the earlier keys of NAME-SUFFIX/ against
+    // max-keys, and reports a short page as the last one.
+    if (!listing.start_after.empty() && listing.start_after == listing.cursor.last_key) {
+      if (listing.cursor.continuation_token.empty()) co_return objects;
+      target.query["continuation-token"] = listing.cursor.continuation_token;
+    }
+    std::string token;
+    // A truncated S3 page may hold fewer keys than requested, or none.
+    while (objects.size() < listing.page_size) {
+      target.query["max-keys"] =
+          std::to_string(std::min(listing.page_size - objects.size(), kMaxS3PageSize));
+      const auto response =
+          co_await client_.Send({.method = "GET", .target = target, .on_error = on_error});
+      if (!response) co_return std::unexpected(response.error());
+      auto page = ParseListResponse(response->body);
+      if (!page) co_return ConvertTransportError(page.error());
+      for (S3ObjectInfo& object : page->objects) {
+        objects.push_back(
+            {std::move(object.key), object.size, object.modification_time, std::move(object.etag)});
+      }
+      for (std::string& prefix : page->common_prefixes) objects.push_back({std::move(prefix)});
+      token = page->continuation.value_or("");
+      if (token.empty()) break;
+      target.query["continuation-token"] = token;
+    }
+    if (listing.is_shallow) std::ranges::sort(objects, {}, &SourceObject::key);
+    listing.cursor.continuation_token = std::move(token);
+    listing.cursor.last_key = objects.empty() ? "" : objects.back().key;
+    co_return objects;
+  }
+
   // S3 refuses a request for a missing key unless the caller may list the whole bucket. A listing
   // of the key's prefix needs less, and its refusal has a body that names the cause.
   Task<std::unexpected<Error>> ExplainDenial(std::string key, Error denial) {
     SourceListing listing{.prefix = key, .page_size = 1};
-    const auto objects = co_await List(listing);
+    bool is_listing_denied = false;
+    const auto objects = co_await ListPage(listing, [&](const S3Error& error) {
+      is_listing_denied =
+          error.status == 403 && (error.code == "AccessDenied" || error.code.empty());
+    });
     if (objects && (objects->empty() || objects->front().key != key)) {
       co_return MakeError(ErrorCode::kNotFound, "the object does not exist");
     }
     if (objects) co_return std::unexpected(std::move(denial));
-    if (!objects.error().message.contains("AccessDenied"))
-      co_return std::unexpected(objects.error());
+    if (!is_listing_denied) co_return std::unexpected(objects.error());
     denial.message += "; without s3:ListBucket, that is also the status of a missing object";
     co_return std::unexpected(std::move(denial));
   }
@@ -273,14 +292,12 @@ class S3Backend final : public SourceBackend {
       headers.Add(kMd5Header, co_await runtime_.RunBlocking(std::move(format_md5)));
       co_return headers;
     }
-    uint64_t checksum = 0;
-    for (const Buffer& part : parts) checksum = ComputeChecksum(part.span(), checksum);
-    headers.Add(kChecksumHeader, FormatChecksumHeader(checksum));
+    headers.Add(kChecksumHeader, FormatChecksumHeader(GetContentChecksum(parts, options)));
     co_return headers;
   }
 
   Task<Status> RunTransfer(BackendRead read) {
-    CongestionWindow::Read window_read(window_, read.urgency, read.demanded,
+    CongestionWindow::Read window_read(window_, read.scheduling, read.demanded,
                                        GetTotalSize(read.destinations), read.lateness);
     RangeTransfer transfer{.read = std::move(read), .window_read = window_read};
     const boost::scope::defer_guard on_exit([&] { transfer.ReportSilence(kNoDeadline); });

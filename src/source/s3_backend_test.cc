@@ -156,6 +156,16 @@ TEST_F(S3BackendTest, AListingShowsThatADeniedObjectIsMissing) {
   EXPECT_EQ(GetErrorCode(simulator_.Run(ReadObject())), ErrorCode::kPermissionDenied);
 }
 
+TEST_F(S3BackendTest, OnlyTheCodeOfADeniedListingSuggestsAMissingObject) {
+  const auto suggests_missing_object = [&](std::string_view code) {
+    listing_response_ = FormatResponse(
+        403, std::format("<Error><Code>{}</Code><Message>AccessDenied</Message></Error>", code));
+    return simulator_.Run(ReadObject()).error().message.contains("s3:ListBucket");
+  };
+  EXPECT_TRUE(suggests_missing_object("AccessDenied"));
+  EXPECT_FALSE(suggests_missing_object("SignatureDoesNotMatch"));
+}
+
 TEST_F(S3BackendTest, ReadsCompleteAtALatencyAboveTheIdleTimeout) {
   for (const Duration latency : {11s, 70s}) {
     head_delay_ = latency;

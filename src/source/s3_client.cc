@@ -80,6 +80,7 @@ Task<Result<HttpResponseStream>> S3Client::OpenStream(S3Operation operation) {
       if (!is_replaced) co_return AddContext(is_replaced.error(), error.ToError().message);
       if (*is_replaced) continue;
     }
+    if (operation.on_error) operation.on_error(error);
     co_return std::unexpected(error.ToError());
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -18,6 +19,7 @@ struct S3Operation {
   HttpHeaders headers;
   std::vector<Buffer> body;
   HttpSendOptions send_options;
+  std::function<void(const S3Error&)> on_error;  // Optional. Receives the store's final error.
 };
 
 // Makes a malformed response retryable. To callers, kMalformedData means a damaged object.

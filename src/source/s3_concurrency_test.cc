@@ -91,8 +91,8 @@ class S3ConcurrencyTest : public ::testing::Test {
     co_return status;
   }
 
-  Task<Status> ReadObject(Urgency urgency = {}) {
-    return store_->Read({.key = "key"}, 0, content_, {.urgency = urgency});
+  Task<Status> ReadObject(SchedulingParameters scheduling = {}) {
+    return store_->Read({.key = "key"}, 0, content_, {.scheduling = scheduling});
   }
 
   // Each reader starts its next read when the previous one has ended or timed out.
@@ -241,7 +241,7 @@ TEST_F(S3ConcurrencyTest, OnASlowLinkALargerDemandReadHasALargerReceiveWindow) {
   for (const size_t size : {16 * kKiB, 512 * kKiB, kMiB}) {
     tasks_.Spawn([this, size]() -> Task<> {
       std::ignore = co_await store_->Read({.key = "key"}, 0, Buffer::Allocate(size),
-                                          {.urgency = {.job_id = 2}});
+                                          {.scheduling = {.job_id = 2}});
     });
     simulator_.RunFor(1ms);
     EXPECT_GT(host_.latest_receive_window(), previous_window) << size;
@@ -260,9 +260,9 @@ TEST_F(S3ConcurrencyTest, OnASlowLinkAPromotedPrefetchDoesNotKeepTheSmallReceive
   TaskGroup prefetch;
   prefetch.Spawn([&]() -> Task<> {
     // An overdue read leaves its flow only a part of the reserve.
-    const Urgency urgency{Priority::kPrefetch, 2, simulator_.clock().Now() - 2s};
+    const SchedulingParameters scheduling{Priority::kPrefetch, 2, simulator_.clock().Now() - 2s};
     std::ignore = co_await store_->Read({.key = "key"}, 0, Buffer::Allocate(kMiB),
-                                        {.urgency = urgency, .demanded = &demanded});
+                                        {.scheduling = scheduling, .demanded = &demanded});
   });
   simulator_.RunFor(100ms);
   const int initial_window = host_.max_receive_window();

@@ -67,7 +67,7 @@ class SourceServerBackend final : public SourceBackend {
     const auto tracked = TrackCall();
     DestinationCursor cursor(read.destinations);
     wire::SourceReadRequestT request;
-    request.schedule = EncodeSchedule(read.urgency, runtime_.clock().Now());
+    request.schedule = EncodeSchedule(read.scheduling, runtime_.clock().Now());
     request.key = std::move(read.key);
     request.version = std::move(read.version);
     request.offset = read.offset;
@@ -100,16 +100,16 @@ class SourceServerBackend final : public SourceBackend {
     const auto tracked = TrackCall();
     const TimePoint start_time = runtime_.clock().Now();
     wire::SourcePutRequestT request;
-    request.schedule = EncodeSchedule(options.urgency, start_time);
+    request.schedule = EncodeSchedule(options.scheduling, start_time);
     request.key = std::move(key);
     request.size = GetTotalSize(parts);
     request.if_absent = options.if_absent;
-    for (const Buffer& part : parts) {
-      request.checksum = ComputeChecksum(part.span(), request.checksum);
-      if (request.size <= kMaxInlineContentSize && !options.waits_for_admission) {
-        request.inline_content.append_range(AsString(part.span()));
-      }
+    request.checksum = GetContentChecksum(parts, options);
+    if (request.size <= kMaxInlineContentSize && !options.waits_for_admission) {
+      for (const Buffer& part : parts) request.inline_content.append_range(AsString(part.span()));
     }
+    const size_t max_payload_size =
+        options.has_own_connection ? kMaxBulkPayloadSize : kMaxSourcePayloadSize;
     ClientCall call = rpc_.StartCall(address_, kSourcePutMethod, {Serialize(request)});
     auto part = parts.begin();
     for (uint64_t sent_size = 0;;) {
@@ -121,7 +121,7 @@ class SourceServerBackend final : public SourceBackend {
       while (sent_size < std::min(credit->end_offset, request.size)) {
         while (part->empty()) ++part;
         const size_t size =
-            std::min({part->size(), kMaxSourcePayloadSize, credit->end_offset - sent_size});
+            std::min({part->size(), max_payload_size, credit->end_offset - sent_size});
         call.SendPayload(part->Slice(0, size), start_time);
         *part = part->Slice(size);
         sent_size += size;
@@ -158,6 +158,22 @@ class SourceServerBackend final : public SourceBackend {
     const auto reply =
         co_await CallUnary(kSourceDeleteMethod, wire::SourceKeyRequestT{.key = std::move(key)});
     co_return reply.transform([](const Message&) { return DeleteOutcome::kFreed; });
+  }
+
+  Task<Result<DeleteResults>> DeleteObjects(DeleteBatch batch) override {
+    DeleteResults results(batch.keys.size(), DeleteOutcome::kFreed);
+    wire::SourceDeleteBatchRequestT request{.keys = std::move(batch.keys),
+                                            .required_key = std::move(batch.required_key)};
+    const auto reply = (co_await CallUnary(kSourceDeleteBatchMethod, std::move(request)))
+                           .and_then(ParseReply<wire::SourceDeleteBatchReplyT>);
+    if (!reply) co_return std::unexpected(reply.error());
+    for (const auto& failure : reply->failures) {
+      if (failure->key_index >= results.size())
+        co_return MakeError(ErrorCode::kMalformedData, "the reply differs from the request");
+      results[failure->key_index] = std::unexpected(
+          Error{static_cast<ErrorCode>(failure->code), std::move(failure->message)});
+    }
+    co_return results;
   }
 
   [[nodiscard]] bool IsLinkSlow() const override { return rpc_.GetProgress(address_).is_link_slow; }

@@ -13,7 +13,7 @@ inline Duration DrawUniformDuration(Random& random, Duration min, Duration max) 
 
 // The progress of uploads that succeed or fail as a whole, in any number of processes. A source
 // that is busy with some of them refuses the others, so their retry timeout restarts with each
-// progress of any of them. See journal/busy-source-uploads.md.
+// progress of any of them. See journal/design/busy-source-uploads.md.
 class SharedProgress {
  public:
   virtual ~SharedProgress() = default;

@@ -11,7 +11,7 @@ namespace tidepool {
 // TCP shares a link equally between connections, each of which keeps several full segments in
 // flight. A small window takes a smaller share, also relative to other processes. The link is slow
 // while bodies arrive more slowly than that window would permit on the idle link, so the window
-// costs nothing if the cause is a long round trip. See journal/s3-receive-window.md.
+// costs nothing if the cause is a long round trip. See journal/design/s3-receive-window.md.
 //
 // Not thread-safe.
 class SlowLinkDetector {

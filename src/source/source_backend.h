@@ -32,12 +32,20 @@ inline std::vector<ReadDestination> DropPrefix(std::span<const ReadDestination> 
   return rest;
 }
 
+// Returns the ComputeChecksum of the content of an upload.
+inline uint64_t GetContentChecksum(std::span<const Buffer> parts, const SourcePutOptions& options) {
+  if (options.content_checksum) return *options.content_checksum;
+  uint64_t checksum = 0;
+  for (const Buffer& part : parts) checksum = ComputeChecksum(part.span(), checksum);
+  return checksum;
+}
+
 struct BackendRead {
   std::string key;
   std::string version;
   uint64_t offset = 0;
   std::vector<ReadDestination> destinations;  // Filled in order. None is empty.
-  Urgency urgency;
+  SchedulingParameters scheduling;
   std::function<void(size_t)> on_progress;
   std::function<void()> on_reissue;     // Called if the attempt sends a second request.
   std::function<void()> on_congestion;  // Called if the store reports a long queue.
@@ -45,6 +53,16 @@ struct BackendRead {
   TimePoint* silence_start = nullptr;   // See SourceReadOptions.
   Duration lateness{};                  // How long it was overdue when it reached the SourceStore.
   int timeout_count = 0;  // Attempts that have timed out since the read last received a byte.
+};
+
+// The limit of S3's DeleteObjects, and of `tidepool source`.
+inline constexpr size_t kMaxDeleteBatchSize = 1000;
+
+struct DeleteBatch {
+  std::vector<std::string> keys;  // At most kMaxDeleteBatchSize.
+  // Optional. A directory or a server deletes a key only directly after it has found this object
+  // on the same disk, and otherwise gives kUnavailable. An S3 store has no such condition.
+  std::string required_key;
 };
 
 // Makes single attempts of SourceStore's operations on one directory, bucket or server.
@@ -62,6 +80,9 @@ class SourceBackend {
   // Returns a full page unless the listing ends. Changes only `listing.cursor`.
   virtual Task<Result<std::vector<SourceObject>>> List(SourceListing& listing) = 0;
   virtual Task<Result<DeleteOutcome>> Delete(std::string key) = 0;
+  // Returns one result for each key. kInvalidArgument, for the batch or a key, can mean that only
+  // Delete() is possible.
+  virtual Task<Result<DeleteResults>> DeleteObjects(DeleteBatch batch) = 0;
   [[nodiscard]] virtual TimePoint GetLastResponseTime() const = 0;
   // For `tidepool source`. The requests in progress fail with a retryable error.
   virtual void SetAddress(const Address& /*address*/) {}

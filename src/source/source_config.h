@@ -23,9 +23,9 @@ struct S3Config {
   // If these are empty, credentials come from the default AWS provider chain and are refreshed.
   std::string access_key_id;
   std::string secret_access_key;
-  // In a versioned bucket, a deletion only adds a delete marker, and frees nothing. Otherwise it
-  // erases every version, including those that the bucket's owner keeps as a backup.
-  bool keep_deleted_versions = true;
+  // In a versioned bucket, a deletion only adds a delete marker, as old versions may be a backup.
+  // False erases them, which frees their space. Set that if they are not, and never expire.
+  bool keep_deleted_versions = true;  // See journal/bugs/gc-erases-noncurrent-versions.md.
   // The values of HTTPS_PROXY and NO_PROXY.
   std::string proxy_url;
   std::string proxy_excluded_hosts;

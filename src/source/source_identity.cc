@@ -25,34 +25,35 @@ std::unexpected<Error> MakeCountError(const SourceConfig& config, size_t expecte
 
 }  // namespace
 
-Task<Status> FindStampOrSuccessor(SourceStore& source, size_t endpoint_index,
-                                  const std::string& stamp) {
-  const auto found = co_await source.Stat({.key = GetEndpointKey(endpoint_index, stamp)});
+Task<Status> FindWatermarkOrSuccessor(SourceStore& source, size_t endpoint_index,
+                                      const std::string& watermark) {
+  const auto found = co_await source.Stat({.key = GetEndpointKey(endpoint_index, watermark)});
   if (found || found.error().IsRetryable()) co_return DiscardValue(found);
-  const Result<Buffer> successor =
-      co_await source.Get(GetEndpointKey(endpoint_index, GetSuccessorName(ParseStamp(stamp))));
+  const Result<Buffer> successor = co_await source.Get(
+      GetEndpointKey(endpoint_index, GetSuccessorName(ParseWatermark(watermark))));
   if (!successor) co_return std::unexpected(successor.error());
   co_return DiscardValue(
       co_await source.Stat({.key = GetEndpointKey(endpoint_index, AsString(successor->span()))}));
 }
 
-StampPosition ParseStamp(std::string_view stamp) {
-  const size_t separator = stamp.find('/');
+WatermarkPosition ParseWatermark(std::string_view watermark) {
+  const size_t separator = watermark.find('/');
   if (separator == std::string_view::npos) return {};
-  const std::string_view name = stamp.substr(separator + 1);
-  return {std::string(stamp.substr(0, separator)),
+  const std::string_view name = watermark.substr(separator + 1);
+  return {std::string(watermark.substr(0, separator)),
           ParseDecimal(name.substr(0, name.find('-'))).value_or(0)};
 }
 
-bool IsEarlierStamp(std::string_view stamp, std::string_view other) {
-  const StampPosition position = ParseStamp(stamp);
-  const StampPosition other_position = ParseStamp(other);
+bool IsEarlierWatermark(std::string_view watermark, std::string_view other) {
+  const WatermarkPosition position = ParseWatermark(watermark);
+  const WatermarkPosition other_position = ParseWatermark(other);
   return position.epoch_id == other_position.epoch_id &&
          position.sequence < other_position.sequence;
 }
 
-std::string GetSuccessorName(const StampPosition& position) {
-  return std::format("successors/{}/{}", position.epoch_id, position.sequence / kStampsPerInterval);
+std::string GetSuccessorName(const WatermarkPosition& position) {
+  return std::format("successors/{}/{}", position.epoch_id,
+                     position.sequence / kWatermarksPerInterval);
 }
 
 Task<Status> CheckEndpointIdentity(SourceStore& source, const SourceConfig& config,
@@ -61,7 +62,7 @@ Task<Status> CheckEndpointIdentity(SourceStore& source, const SourceConfig& conf
     co_return MakeCountError(config, expected.endpoint_count);
   }
   if (!expected.stamp.empty()) {
-    const Status found = co_await FindStampOrSuccessor(source, endpoint_index, expected.stamp);
+    const Status found = co_await FindWatermarkOrSuccessor(source, endpoint_index, expected.stamp);
     // A refused HEAD request has no body, so the GET request below obtains the store's reason.
     if (found || found.error().IsRetryable()) co_return found;
   }
@@ -118,7 +119,7 @@ Task<Status> CreateEndpointIdentity(SourceStore& source, size_t endpoint_index,
   const Status status =
       co_await source.Put(GetEndpointKey(endpoint_index, kIdentityName),
                           std::vector(1, Buffer::FromString(SerializeSourceIdentity(identity))),
-                          {.if_absent = true, .urgency = {.priority = Priority::kDemand}});
+                          {.if_absent = true, .scheduling = {.priority = Priority::kDemand}});
   co_return GetErrorCode(status) == ErrorCode::kAlreadyExists ? Status() : status;
 }
 

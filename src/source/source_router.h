@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "source/bulk_transfers.h"
 #include "source/request_scheduler.h"
 #include "source/source_backend.h"
 
@@ -14,9 +15,11 @@ namespace tidepool {
 // hold the slots of due reads, and their refusals do not reduce the concurrency of those.
 struct SourceEndpoint {
   SourceEndpoint(Runtime& runtime, std::unique_ptr<SourceBackend> backend, const std::string& name,
-                 size_t max_concurrency, SourceStatistics& statistics);
+                 size_t max_concurrency, SourceStatistics& statistics, TransferThreads* threads,
+                 BackendFactory create_backend);
 
   std::unique_ptr<SourceBackend> backend;
+  BulkTransfers transfers;
   RequestScheduler reads;
   RequestScheduler early_reads;
   RequestScheduler writes;
@@ -33,7 +36,7 @@ struct StoreRoute {
 // Resolves a BlobLocation::store to its endpoints, which it opens on first use and then owns.
 class SourceRouter {
  public:
-  SourceRouter(Runtime& runtime, SourceConfig config, Security security);
+  SourceRouter(Runtime& runtime, SourceConfig config, Security security, TransferThreads* threads);
 
   // Nodes fetch on behalf of readers with their own privileges, so a `store` other than the
   // cluster's is kPermissionDenied unless `key_or_prefix` lies below an import root.
@@ -46,16 +49,17 @@ class SourceRouter {
   SourceStatistics& statistics() { return statistics_; }
 
  private:
-  using BackendFactory = std::function<Result<std::unique_ptr<SourceBackend>>()>;
-
   Result<StoreRoute> FindOwnRoute();
   Result<StoreRoute> FindBucketRoute(const std::string& url);
-  Result<StoreRoute> OpenRoute(const std::string& name, const BackendFactory& create_backend,
-                               std::string key_prefix = {});
+  // `make_factory` returns a BackendFactory. A directory has no `threads`, because worker threads
+  // do its I/O.
+  Result<StoreRoute> OpenRoute(const std::string& name, const auto& make_factory,
+                               TransferThreads* threads, std::string key_prefix = {});
 
   Runtime& runtime_;
   SourceConfig config_;
   Security security_;
+  TransferThreads* threads_;
   SourceStatistics statistics_;
   std::map<std::string, SourceEndpoint> endpoints_;
 };

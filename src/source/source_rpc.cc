@@ -13,25 +13,28 @@ constexpr Duration kMaxLateness = 24h;
 
 }  // namespace
 
-std::unique_ptr<wire::SourceScheduleT> EncodeSchedule(const Urgency& urgency, TimePoint now) {
+std::unique_ptr<wire::SourceScheduleT> EncodeSchedule(const SchedulingParameters& scheduling,
+                                                      TimePoint now) {
   auto schedule = std::make_unique<wire::SourceScheduleT>();
-  schedule->priority = std::to_underlying(urgency.priority);
-  schedule->job_id = urgency.job_id;
-  if (urgency.needed_at != TimePoint()) {
-    schedule->needed_in_us = (std::max(urgency.GetDeadline(now), now - kMaxLateness) - now) / 1us;
+  schedule->priority = std::to_underlying(scheduling.priority);
+  schedule->job_id = scheduling.job_id;
+  if (scheduling.needed_at != TimePoint()) {
+    schedule->needed_in_us =
+        (std::max(scheduling.GetDeadline(now), now - kMaxLateness) - now) / 1us;
   }
   return schedule;
 }
 
-Urgency DecodeSchedule(const wire::SourceScheduleT& schedule, TimePoint now) {
-  Urgency urgency{
+SchedulingParameters DecodeSchedule(const wire::SourceScheduleT& schedule, TimePoint now) {
+  SchedulingParameters scheduling{
       .priority = std::min(static_cast<Priority>(schedule.priority), Priority::kPublish),
       .job_id = schedule.job_id};
   if (schedule.needed_in_us) {
-    urgency.needed_at = now + (1us * std::clamp<int64_t>(*schedule.needed_in_us,
-                                                         -kMaxLateness / 1us, kMaxLeadTime / 1us));
+    scheduling.needed_at =
+        now + (1us * std::clamp<int64_t>(*schedule.needed_in_us, -kMaxLateness / 1us,
+                                         kMaxLeadTime / 1us));
   }
-  return urgency;
+  return scheduling;
 }
 
 Buffer SerializeDeadline(TimePoint deadline, TimePoint now) {

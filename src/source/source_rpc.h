@@ -21,16 +21,21 @@ inline constexpr Method kSourceStatMethod{kSourceMethodBase + 2};
 inline constexpr Method kSourceListMethod{kSourceMethodBase + 3};
 // SourceKeyRequest, answered by an empty message.
 inline constexpr Method kSourceDeleteMethod{kSourceMethodBase + 4};
+// SourceDeleteBatchRequest, answered by SourceDeleteBatchReply.
+inline constexpr Method kSourceDeleteBatchMethod{kSourceMethodBase + 5};
 
 // The largest payload in either direction, and so the longest delay of a more urgent one.
 inline constexpr size_t kMaxSourcePayloadSize = 256 * kKiB;
+// The largest payload of an upload whose connection carries no reads.
+inline constexpr size_t kMaxBulkPayloadSize = kMiB;
 inline constexpr size_t kMaxInlineContentSize = 16 * kKiB;
 inline constexpr size_t kMaxSourcePageSize = 1000;
 // A connection with a pending request receives something at least this often.
 inline constexpr Duration kSourceHeartbeatInterval = 100ms;
 
-std::unique_ptr<wire::SourceScheduleT> EncodeSchedule(const Urgency& urgency, TimePoint now);
-Urgency DecodeSchedule(const wire::SourceScheduleT& schedule, TimePoint now);
+std::unique_ptr<wire::SourceScheduleT> EncodeSchedule(const SchedulingParameters& scheduling,
+                                                      TimePoint now);
+SchedulingParameters DecodeSchedule(const wire::SourceScheduleT& schedule, TimePoint now);
 
 // The update of a call whose Demand has advanced. A malformed one means `now`.
 Buffer SerializeDeadline(TimePoint deadline, TimePoint now);

@@ -7,7 +7,8 @@
 
 #include "base/task_group.h"
 #include "base/units.h"
-#include "source/roster_urgency.h"
+#include "source/batch_deletion.h"
+#include "source/pin_session_table_scheduling.h"
 #include "source/source_identity.h"
 #include "source/source_router.h"
 #include "source/upload_attempts.h"
@@ -65,7 +66,7 @@ class RetryingSourceStore final : public SourceStore {
     int64_t remaining_count = kWrongSourceTimeout / kIdentityRetryDelay;
     for (bool is_source_confirmed = false;;) {
       const Status status =
-          co_await ReadRange(blob, offset, destinations, {options.urgency, options.demanded},
+          co_await ReadRange(blob, offset, destinations, {options.scheduling, options.demanded},
                              report_progress, options.silence_start);
       if (!MayBeWrongDisk(status) || !blob.store.empty() || identity_.cluster_id.empty() ||
           is_source_confirmed) {
@@ -90,7 +91,11 @@ class RetryingSourceStore final : public SourceStore {
   }
 
   void SetIdentity(SourceIdentity identity) override {
-    if (!IsEarlierStamp(identity.stamp, identity_.stamp)) identity_ = std::move(identity);
+    if (!IsEarlierWatermark(identity.stamp, identity_.stamp)) identity_ = std::move(identity);
+  }
+
+  void SetUploadProgressFinder(UploadProgressFinder finder) override {
+    find_upload_progress_ = std::move(finder);
   }
 
   void MoveEndpoints(const std::vector<Address>& addresses) override {
@@ -101,9 +106,10 @@ class RetryingSourceStore final : public SourceStore {
     const auto target = FindTarget({.key = key});
     if (!target) co_return std::unexpected(target.error());
     RequestScheduler& scheduler = target->endpoint->writes;
-    RequestPolicy policy = MakeBoundedPolicy(options.urgency);
+    RequestPolicy policy = MakeBoundedPolicy(options.scheduling);
     policy.progress = options.progress;
-    UploadAttempts attempts(clock_, router_->config(), GetTotalSize(parts), options.progress);
+    UploadAttempts attempts(clock_, router_->config(), GetTotalSize(parts), options.progress,
+                            find_upload_progress_);
     int attempt_count = 0;
     bool may_have_restarted = false;
     Status refusal;
@@ -114,7 +120,7 @@ class RetryingSourceStore final : public SourceStore {
             MakeMismatchRetryable(co_await attempts.RunCheck(CheckDiskOfKey(key)));
         if (!checked && checked.error().IsRetryable()) co_return checked;
       }
-      options.waits_for_admission = scheduler.WasRefusedRecently();
+      options.waits_for_admission = options.is_in_burst || scheduler.WasRefusedRecently();
       const Status written =
           co_await attempts.RunAttempt(options, [&](SourcePutOptions attempt_options) {
             return AttemptPut(*target, key, parts, std::move(attempt_options));
@@ -159,9 +165,9 @@ class RetryingSourceStore final : public SourceStore {
   Task<Result<SourceObject>> Stat(BlobLocation blob) override {
     const auto target = FindTarget(blob);
     if (!target) co_return std::unexpected(target.error());
-    auto object = co_await RunQuery<SourceObject>(*target, "stat", GetUrgencyOfKey(blob.key), [&] {
-      return target->backend().Stat(target->key);
-    });
+    auto object =
+        co_await RunQuery<SourceObject>(*target, "stat", GetSchedulingParametersOfKey(blob.key),
+                                        [&] { return target->backend().Stat(target->key); });
     if (object) object->key = std::move(blob.key);
     co_return object;
   }
@@ -175,8 +181,10 @@ class RetryingSourceStore final : public SourceStore {
         .prefix = route->key_prefix + listing.prefix,
         .start_after = listing.start_after.empty() ? "" : route->key_prefix + listing.start_after,
         .page_size = std::max<size_t>(listing.page_size, 1),
-        .cursor = std::exchange(listing.cursor, {})};
-    auto objects = co_await ListEndpoints(*route, backend_listing, GetUrgencyOfKey(listing.prefix));
+        .cursor = std::exchange(listing.cursor, {}),
+        .is_shallow = listing.is_shallow};
+    auto objects = co_await ListEndpoints(*route, backend_listing,
+                                          GetSchedulingParametersOfKey(listing.prefix));
     if (!objects) co_return objects;
     for (SourceObject& object : *objects) object.key.erase(0, route->key_prefix.size());
     if (!objects->empty()) listing.start_after = objects->back().key;
@@ -196,6 +204,14 @@ class RetryingSourceStore final : public SourceStore {
               .transform([&](DeleteOutcome result) { outcome = result; });
         });
     co_return target->Annotate(status, "delete").transform([&] { return outcome; });
+  }
+
+  Task<DeleteResults> DeleteBlobs(std::vector<std::string> keys, uint64_t job_id) override {
+    const Result<StoreRoute> route = router_->FindRoute("", "");
+    if (!route) co_return DeleteResults(keys.size(), std::unexpected(route.error()));
+    BatchDeletion deletion(*this, router_->config(), identity_, *route,
+                           MakeBoundedPolicy({.priority = Priority::kPublish, .job_id = job_id}));
+    co_return co_await deletion.Run(std::move(keys));
   }
 
   [[nodiscard]] bool IsDegraded(const BlobLocation& blob) const override {
@@ -224,14 +240,16 @@ class RetryingSourceStore final : public SourceStore {
     });
   }
 
-  [[nodiscard]] RequestPolicy MakeBoundedPolicy(Urgency urgency = {}) const {
-    return {.urgency = urgency, .retry_timeout = router_->config().retry_timeout};
+  [[nodiscard]] RequestPolicy MakeBoundedPolicy(SchedulingParameters scheduling = {}) const {
+    return {.scheduling = scheduling,
+            .retry_timeout = router_->config().retry_timeout,
+            .find_upload_progress = find_upload_progress_};
   }
 
   // An S3 store on an empty disk rejects the write, because it lacks the bucket.
   Task<Status> AttemptPut(const Target& target, const std::string& key,
                           const std::vector<Buffer>& parts, SourcePutOptions options) {
-    const Status written = co_await target.backend().Put(target.key, parts, options);
+    const Status written = co_await target.endpoint->transfers.Put(target.key, parts, options);
     if (GetErrorCode(written) != ErrorCode::kInvalidArgument || identity_.stamp.empty())
       co_return written;
     const Status checked = co_await CheckDiskOfKey(key);
@@ -239,14 +257,14 @@ class RetryingSourceStore final : public SourceStore {
       co_return MakeRejectionError(written.error(), checked.error());
     if (!checked) co_return checked.error().IsRetryable() ? checked : written;
     // The right disk may have returned since the write.
-    co_return co_await target.backend().Put(target.key, parts, options);
+    co_return co_await target.endpoint->transfers.Put(target.key, parts, options);
   }
 
   // Precedes an attempt, because a retry may reach a server that has restarted on another disk.
   Task<Status> CheckDiskBeforeDeletion(const std::string& key) {
-    // A recovery from a backup needs its blobs and the records of the stamp's epoch.
-    const bool is_record =
-        key.starts_with(std::format("{}{}/", kControlPrefix, ParseStamp(identity_.stamp).epoch_id));
+    // A recovery from a backup needs its blobs and the records of the watermark's epoch.
+    const bool is_record = key.starts_with(
+        std::format("{}{}/", kControlPrefix, ParseWatermark(identity_.stamp).epoch_id));
     if (key.starts_with(kControlPrefix) && !is_record) co_return {};
     co_return co_await CheckDiskOfKey(key);
   }
@@ -260,11 +278,11 @@ class RetryingSourceStore final : public SourceStore {
 
   // Retries `attempt`, a request without side effects that returns a value.
   template <typename T>
-  Task<Result<T>> RunQuery(Target target, std::string_view verb, Urgency urgency,
+  Task<Result<T>> RunQuery(Target target, std::string_view verb, SchedulingParameters scheduling,
                            std::function<Task<Result<T>>()> attempt) {
     T value;
     const Status status = co_await target.endpoint->reads.RunWithRetries(
-        MakeBoundedPolicy(urgency), [&]() -> Task<Status> {
+        MakeBoundedPolicy(scheduling), [&]() -> Task<Status> {
           co_return (co_await attempt()).transform([&](T result) { value = std::move(result); });
         });
     co_return target.Annotate(status, verb).transform([&] { return std::move(value); });
@@ -282,7 +300,7 @@ class RetryingSourceStore final : public SourceStore {
     Buffer content = Buffer::Allocate(object->size);
     const Status status = co_await ReadRange({.key = key, .version = object->version}, 0,
                                              std::vector(1, ReadDestination::Wrap(content)),
-                                             MakeBoundedPolicy(GetUrgencyOfKey(key)));
+                                             MakeBoundedPolicy(GetSchedulingParametersOfKey(key)));
     co_return status.transform([&] { return std::move(content); });
   }
 
@@ -297,10 +315,11 @@ class RetryingSourceStore final : public SourceStore {
       co_return MakeError(ErrorCode::kOutOfRange, "offset {} exceeds every object's size", offset);
     }
     // A retry keeps the position of the first attempt in every queue.
-    if (policy.urgency.priority == Priority::kDemand && policy.urgency.needed_at == TimePoint()) {
-      policy.urgency.needed_at = clock_.Now();
+    if (policy.scheduling.priority == Priority::kDemand &&
+        policy.scheduling.needed_at == TimePoint()) {
+      policy.scheduling.needed_at = clock_.Now();
     }
-    const Duration lateness = clock_.Now() - policy.urgency.GetDeadline(clock_.Now());
+    const Duration lateness = clock_.Now() - policy.scheduling.GetDeadline(clock_.Now());
     RequestScheduler* scheduler = &target->endpoint->early_reads;
     size_t filled_size = 0;
     int timeout_count = 0;
@@ -308,10 +327,10 @@ class RetryingSourceStore final : public SourceStore {
       const size_t start = filled_size;
       if (start == GetTotalSize(destinations)) co_return {};
       BackendRead read{target->key, blob.version, offset + start, DropPrefix(destinations, start),
-                       policy.urgency};
+                       policy.scheduling};
       if (policy.demanded != nullptr && policy.demanded->is_set()) {
-        policy.urgency.RaiseToDemand(policy.demanded->deadline());
-        read.urgency = policy.urgency;
+        policy.scheduling.RaiseToDemand(policy.demanded->deadline());
+        read.scheduling = policy.scheduling;
       }
       read.demanded = policy.demanded;
       read.silence_start = silence_start;
@@ -321,19 +340,19 @@ class RetryingSourceStore final : public SourceStore {
         router_->statistics().request_count.Add();
         router_->statistics().retry_count.Add();
       };
-      read.on_congestion = [&] { scheduler->RemoveSlot(policy.urgency.job_id); };
+      read.on_congestion = [&] { scheduler->RemoveSlot(policy.scheduling.job_id); };
       read.on_progress = [&](size_t count) {
         router_->statistics().read_bytes.Add(start + count - filled_size);
         filled_size = start + count;
         timeout_count = 0;
         if (on_progress) on_progress(filled_size);
       };
-      const Status result = co_await target->backend().Read(std::move(read));
+      const Status result = co_await target->endpoint->transfers.Read(std::move(read));
       if (GetErrorCode(result) == ErrorCode::kDeadlineExceeded) ++timeout_count;
       co_return result;
     };
     std::optional<Status> status;
-    if (policy.urgency.IsEarly(clock_.Now())) {
+    if (policy.scheduling.IsEarly(clock_.Now())) {
       status = co_await scheduler->RunUntilDue(policy, attempt);
     }
     scheduler = &target->endpoint->reads;
@@ -343,14 +362,15 @@ class RetryingSourceStore final : public SourceStore {
 
   // Returns the first page of the union of the endpoints' keys.
   Task<Result<std::vector<SourceObject>>> ListEndpoints(const StoreRoute& route,
-                                                        SourceListing& listing, Urgency urgency) {
+                                                        SourceListing& listing,
+                                                        SchedulingParameters scheduling) {
     std::vector<SourceObject> objects;
     const size_t count = route.endpoints.size();
     const Status status =
         co_await ForEachConcurrently(count, count, [&](size_t index) -> Task<Status> {
           SourceEndpoint* endpoint = route.endpoints[index];
           auto page = co_await RunQuery<std::vector<SourceObject>>(
-              {endpoint, listing.prefix}, "list", urgency,
+              {endpoint, listing.prefix}, "list", scheduling,
               [&] { return endpoint->backend->List(listing); });
           if (page) std::ranges::move(*page, std::back_inserter(objects));
           co_return DiscardValue(page);
@@ -381,13 +401,15 @@ class RetryingSourceStore final : public SourceStore {
   Clock& clock_;
   std::unique_ptr<SourceRouter> router_;
   SourceIdentity identity_;
+  UploadProgressFinder find_upload_progress_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<SourceStore>> OpenSourceStore(Runtime& runtime, SourceConfig config,
-                                                     Security security) {
-  auto router = std::make_unique<SourceRouter>(runtime, std::move(config), std::move(security));
+                                                     Security security, TransferThreads* threads) {
+  auto router =
+      std::make_unique<SourceRouter>(runtime, std::move(config), std::move(security), threads);
   if (const auto route = router->FindRoute("", ""); !route) return std::unexpected(route.error());
   return std::make_unique<RetryingSourceStore>(runtime.clock(), std::move(router));
 }

@@ -17,12 +17,13 @@
 #include "base/task.h"
 #include "format/chunk.h"
 #include "io/runtime.h"
+#include "source/scheduling_parameters.h"
 #include "source/source_config.h"
-#include "source/urgency.h"
 
 namespace tidepool {
 
 class SharedProgress;
+class TransferThreads;
 
 struct SourceObject {
   std::string key;
@@ -47,7 +48,7 @@ struct ReadDestination {
 };
 
 struct SourceReadOptions {
-  Urgency urgency;
+  SchedulingParameters scheduling;
   // Optional. Setting it raises a read that is still queued to Priority::kDemand.
   Demand* demanded = nullptr;
   // Optional. Receives the length of the destination's filled prefix each time that it grows.
@@ -63,7 +64,7 @@ enum class UploadChecksum : uint8_t { kCrc64, kMd5 };
 struct SourcePutOptions {
   // Fails with kAlreadyExists if the key exists, in which case the existing object is durable.
   bool if_absent = false;
-  Urgency urgency = {.priority = Priority::kPublish};
+  SchedulingParameters scheduling = {.priority = Priority::kPublish};
   // Each attempt first checks that the endpoint has the identity from SetIdentity.
   bool needs_identity = false;
   // If false, kStorageFull is returned without a retry.
@@ -72,10 +73,15 @@ struct SourcePutOptions {
   SharedProgress* progress = nullptr;
   // A result of ProbeUploadChecksum in another process, which saves this one the probe.
   std::optional<UploadChecksum> verified_checksum;
+  // Optional. The ComputeChecksum of the content, which saves a pass over it.
+  std::optional<uint64_t> content_checksum;
+  // Many processes may be starting to upload, so even the first attempt waits for admission.
+  bool is_in_burst = false;
 
   // The SourceStore sets these for each attempt.
   std::function<void(uint64_t)> on_sent;  // Optional. Receives the count of bytes that have left.
   bool waits_for_admission = false;       // No content is sent before the source asks for it.
+  bool has_own_connection = false;        // No read waits behind the content.
   Duration min_idle_timeout{};            // For an S3 store, which sends no heartbeats.
   // Set by AddWriteProbes. A store that rejects a wrong checksum gives kChecksumMismatch.
   UploadChecksum checksum = UploadChecksum::kCrc64;
@@ -84,6 +90,7 @@ struct SourcePutOptions {
 
 // A versioned bucket can keep a deleted object as a noncurrent version, which frees nothing.
 enum class DeleteOutcome : uint8_t { kFreed, kKeptAsVersion };
+using DeleteResults = std::vector<Result<DeleteOutcome>>;
 
 // What a backend keeps between the pages of a listing, so that it reads each directory only once.
 struct ListingCursor {
@@ -103,6 +110,8 @@ struct SourceListing {
   size_t page_size = 1000;
   bool is_finished = false;
   ListingCursor cursor;
+  // Only for a bucket. Each subdirectory of `prefix` is one entry, whose key ends with a slash.
+  bool is_shallow = false;
 };
 
 struct SourceStatistics {
@@ -113,6 +122,10 @@ struct SourceStatistics {
   Counter written_bytes;
   Gauge pending_count;  // Operations that are queued, in flight or waiting to retry.
 };
+
+// Returns the latest known time at which the source has stored an upload of any process. It asks
+// other processes for one after its argument.
+using UploadProgressFinder = std::function<Task<TimePoint>(TimePoint)>;
 
 // A client of the source tier. Operations wait in a fair queue under a concurrency limit that
 // adapts to the source's refusals, and retry retryable errors with backoff. Read retries until it
@@ -160,10 +173,18 @@ class SourceStore {
   // Succeeds if `key` does not exist.
   virtual Task<Result<DeleteOutcome>> Delete(std::string key) = 0;
 
+  // Deletes `keys` in batches, and returns one result for each. A failure affects no other key, and
+  // a retry has only the keys that failed. `job_id` is that of SchedulingParameters.
+  virtual Task<DeleteResults> DeleteBlobs(std::vector<std::string> keys, uint64_t job_id) = 0;
+
   // From now on, a read of a missing blob checks whether the source has `identity`. If not, it is
   // retried for SourceConfig::retry_timeout, and then fails with kUnavailable and the cause.
   // The deletion of a blob, and the retry of its upload, need `identity` too.
   virtual void SetIdentity(SourceIdentity identity) = 0;
+
+  // From now on, an operation that the source refuses with kOverloaded times out only once the
+  // source has also stored no upload for SourceConfig::retry_timeout.
+  virtual void SetUploadProgressFinder(UploadProgressFinder /*finder*/) {}
 
   // Sends all later attempts, also of running operations, to `addresses` in place of
   // SourceConfig::endpoints. Messages keep the first addresses. Another count changes nothing.
@@ -185,9 +206,11 @@ class SourceStore {
   [[nodiscard]] virtual const SourceStatistics& statistics() const = 0;
 };
 
-// Connects on first use. `security` is the cluster's, and is used only for `tidepool source`.
+// Connects on first use. `security` is the cluster's, and is used only for `tidepool source`. The
+// optional `threads` run large uploads and bulk reads, and must outlive the store.
 Result<std::unique_ptr<SourceStore>> OpenSourceStore(Runtime& runtime, SourceConfig config,
-                                                     Security security = {});
+                                                     Security security = {},
+                                                     TransferThreads* threads = nullptr);
 
 // Returns the listing of everything below "s3://BUCKET[/PREFIX]", "file://DIRECTORY" or an absolute
 // directory. Its `prefix` is empty or ends with a slash.

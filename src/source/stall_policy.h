@@ -8,7 +8,7 @@ namespace tidepool {
 
 // Distinguishes a dead connection from a queued request at a store that sends no heartbeats. A
 // saturated store delays all requests, so only a silence far above the latency of the other
-// requests is a stall. See journal/source-backpressure.md. Not thread-safe.
+// requests is a stall. See journal/design/source-backpressure.md. Not thread-safe.
 class StallPolicy {
  public:
   // No request is reissued after a shorter silence.

@@ -9,7 +9,7 @@ namespace tidepool {
 
 // Finds the response bodies that arrive far more slowly than the other slow ones. On a congested
 // link, TCP can hold one connection at a tenth of its share for as long as it stays open. See
-// journal/s3-connections.md. Not thread-safe.
+// journal/design/s3-connections.md. Not thread-safe.
 class StarvationDetector {
  public:
   // The current measurement of one body's rate.

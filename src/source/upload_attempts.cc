@@ -29,14 +29,22 @@ Task<Status> UploadAttempts::RunAttempt(SourcePutOptions options, Attempt attemp
   send_time_ = start_time;
   options.on_sent = std::bind_front(&UploadAttempts::RecordSentSize, this, start_time);
 
-  // An S3 store queues requests in silence. The progress of other uploads explains
-  // that. The rest of `retry_timeout` is for replacing a dead connection.
+  // An S3 store queues requests in silence. The progress of other uploads explains that. The rest
+  // of `retry_timeout` is for replacing a dead connection. Other drafts can progress all the time,
+  // so they excuse only a retry.
+  const bool is_retry = !last_status_;
+  const Duration idle_duration = config_.retry_timeout / 2;
   const auto wait_for_silence = [&]() -> Task<Status> {
-    co_await WaitUntilIdle([&] { return send_time_ + silence_timeout; }, config_.retry_timeout / 2);
+    co_await WaitUntilIdle([&] { return send_time_ + silence_timeout; }, idle_duration, is_retry);
     co_return MakeError(ErrorCode::kDeadlineExceeded, "no traffic with the store for {:.3g} s",
                         ToSeconds(clock_.Now() - send_time_));
   };
-  if (progress_ != nullptr && !config_.url.empty()) {
+  bool may_be_queued = !config_.url.empty();
+  if (may_be_queued && progress_ == nullptr) {
+    const TimePoint min_time = start_time - idle_duration;
+    may_be_queued = co_await FindProgressAfter(min_time, is_retry) > min_time;
+  }
+  if (may_be_queued) {
     options.min_idle_timeout = kMaxSilenceTimeout;
     last_status_ = co_await WhenAny(attempt(std::move(options)), wait_for_silence());
   } else {
@@ -68,13 +76,21 @@ void UploadAttempts::RecordSentSize(TimePoint start_time, uint64_t sent_size) {
   max_sent_size_ = std::max(max_sent_size_, sent_size);
 }
 
+Task<TimePoint> UploadAttempts::FindProgressAfter(TimePoint time, bool includes_others) {
+  TimePoint progress_time = TimePoint::min();
+  if (progress_ != nullptr) progress_time = co_await progress_->FindProgressAfter(time);
+  if (progress_time <= time && includes_others && find_upload_progress_)
+    progress_time = std::max(progress_time, co_await find_upload_progress_(time));
+  co_return progress_time;
+}
+
 Task<> UploadAttempts::WaitUntilIdle(std::function<TimePoint()> get_min_time,
-                                     Duration idle_duration) {
+                                     Duration idle_duration, bool includes_others) {
   for (TimePoint wake_time = get_min_time();; wake_time = std::max(wake_time, get_min_time())) {
     co_await clock_.SleepUntil(wake_time);
     const TimePoint now = clock_.Now();
     if (now < get_min_time()) continue;
-    wake_time = co_await progress_->FindProgressAfter(now - idle_duration) + idle_duration;
+    wake_time = co_await FindProgressAfter(now - idle_duration, includes_others) + idle_duration;
     if (wake_time <= now && get_min_time() <= now) co_return;
   }
 }

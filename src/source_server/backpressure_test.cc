@@ -36,7 +36,7 @@ class BackpressureTest : public SourceFixture {
     const TimePoint start_time = simulator_.clock().Now();
     const Buffer buffer = Buffer::Allocate(kReadSize);
     const Status status = co_await reader.store->Read({.key = "blob"}, 0, buffer,
-                                                      {.urgency = {.job_id = reader.job_id}});
+                                                      {.scheduling = {.job_id = reader.job_id}});
     EXPECT_EQ(GetOutcome(status), "ok");
     EXPECT_TRUE(AsString(buffer.span()) == content_);
     reader.latencies.push_back(simulator_.clock().Now() - start_time);

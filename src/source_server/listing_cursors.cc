@@ -7,11 +7,12 @@
 namespace tidepool {
 namespace {
 
-constexpr size_t kMaxCursorCount = 8;
+// A collection lists 16 prefixes at once, and an audit 64.
+constexpr size_t kMaxCursorCount = 256;
 // The server cannot tell that a client has abandoned a listing, so all but the newest cursors share
 // this many directory entries.
 constexpr size_t kUnlimitedCursorCount = 2;
-constexpr size_t kMaxOlderEntryCount = 8192;
+constexpr size_t kMaxOlderEntryCount = 2'000'000;
 constexpr Duration kCursorLifetime = 1min;
 
 size_t CountEntries(const ListingCursor& cursor) {

@@ -33,9 +33,9 @@ class MultiplexingTest : public SourceFixture {
     co_return clock_.Now() - start_time;
   }
 
-  void StartReads(int read_count, Urgency urgency = {}) {
+  void StartReads(int read_count, SchedulingParameters scheduling = {}) {
     for (int index = 0; index < read_count; ++index) {
-      tasks_.Spawn([=, this]() -> Task<> { co_await ReadBlob({urgency}); });
+      tasks_.Spawn([=, this]() -> Task<> { co_await ReadBlob({scheduling}); });
     }
   }
 

@@ -68,7 +68,7 @@ Task<Result<std::string>> CommitUpload(DirectoryStore::Upload& upload, const Pee
 Status CheckObjectAccess(const PeerIdentity& peer, ObjectAccess access, std::string_view key) {
   RoleSet allowed = access == ObjectAccess::kRead ? kAllRoles : RoleSet{Role::kAdmin};
   if (access == ObjectAccess::kWrite && IsBlobKey(key) && !HasOtherBlobOwner(key, peer.name))
-    allowed.Add(Role::kPublisher);
+    allowed = {Role::kPublisher, Role::kAdmin, Role::kNode};  // A node uploads snapshots.
   if (peer.roles.Intersects(allowed)) return {};
   const Status refusal =
       MakeError(ErrorCode::kPermissionDenied, "{} {:?} needs one of the roles [{}], not [{}]",
@@ -172,8 +172,8 @@ Task<Status> ObjectService::WaitForUploadEviction(const PeekableStream& stream, 
 
 Task<Status> ObjectService::AppendBytes(DirectoryStore::Upload& upload, Buffer bytes,
                                         uint64_t& checksum) {
+  checksum = ComputeChecksum(bytes.span(), checksum);  // While this core's cache has them.
   if (Status status = co_await upload.Append(bytes); !status) co_return status;
-  checksum = ComputeChecksum(bytes.span(), checksum);
   limiter_.counters().written_bytes.Add(bytes.size());
   co_return {};
 }

@@ -46,8 +46,8 @@ class ObjectService {
   ObjectService(Runtime& runtime, std::string directory, SharedLimiter& limiter,
                 RateWaiter wait_for_rate);
 
-  ThrottledRequest MakeRequest(Urgency urgency) {
-    return {runtime_, limiter_, wait_for_rate_, urgency};
+  ThrottledRequest MakeRequest(SchedulingParameters scheduling) {
+    return {runtime_, limiter_, wait_for_rate_, scheduling};
   }
 
   // If the object is too short, it sends the bytes that exist and fails with kOutOfRange.

@@ -33,6 +33,15 @@ class PeekableStream final : public Stream {
   Task<Status> WriteParts(std::span<const ByteView> parts) override {
     return stream_.WriteParts(parts);
   }
+  [[nodiscard]] bool AllowsUnencryptedPayloads() const override {
+    return stream_.AllowsUnencryptedPayloads();
+  }
+  Task<Status> WriteUnencrypted(std::span<const ByteView> parts, ByteView payload) override {
+    return stream_.WriteUnencrypted(parts, payload);
+  }
+  Task<Result<size_t>> ReadUnencrypted(MutableByteView buffer) override {
+    return CountBytes(stream_.ReadUnencrypted(buffer));
+  }
   Task<Status> Handshake() override { return stream_.Handshake(); }
   [[nodiscard]] const PeerIdentity& peer() const override { return stream_.peer(); }
 

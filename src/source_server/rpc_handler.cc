@@ -4,10 +4,11 @@
 #include <boost/scope/defer.hpp>
 #include <format>
 #include <functional>
+#include <ranges>
 #include <utility>
 
 #include "base/serialization.h"
-#include "source/roster_urgency.h"
+#include "source/pin_session_table_scheduling.h"
 #include "source/source_protocol.h"
 
 namespace tidepool {
@@ -21,6 +22,12 @@ constexpr uint64_t kUploadWindowSize = 8 * kMiB;
 constexpr Duration kUploadProgressInterval = 1s;
 
 std::string AddBucket(std::string_view key) { return std::format("{}/{}", kSourceBucket, key); }
+
+// The disk may recover, so the client retries.
+Error MakeDiskErrorRetryable(Error error) {
+  if (error.code == ErrorCode::kIoError) error.code = ErrorCode::kUnavailable;
+  return error;
+}
 
 // Splits the bytes of a read into replies at the boundaries of the client's destinations.
 class ReadReplier {
@@ -65,6 +72,7 @@ RpcHandler::RpcHandler(ObjectService& service)
   RegisterMethod(kSourceStatMethod, &RpcHandler::StatObject);
   RegisterMethod(kSourceListMethod, &RpcHandler::ListObjects);
   RegisterMethod(kSourceDeleteMethod, &RpcHandler::DeleteObject);
+  RegisterMethod(kSourceDeleteBatchMethod, &RpcHandler::DeleteObjects);
 }
 
 template <typename Request>
@@ -73,10 +81,8 @@ void RpcHandler::RegisterMethod(Method method,
   server_.RegisterStream(method, kAllRoles, [this, handle](ServerCall& call) -> Task<Status> {
     auto message = Deserialize<Request>(call.request().header.span());
     if (!message) co_return DiscardValue(message);
-    Status status = co_await std::invoke(handle, this, call, *message);
-    // The disk may recover, so the client retries.
-    if (GetErrorCode(status) == ErrorCode::kIoError) status.error().code = ErrorCode::kUnavailable;
-    co_return status;
+    co_return (co_await std::invoke(handle, this, call, *message))
+        .transform_error(MakeDiskErrorRetryable);
   });
 }
 
@@ -104,8 +110,8 @@ Task<Status> RpcHandler::ReadObject(ServerCall& call, wire::SourceReadRequestT& 
   ReadReplier replier(call, message.part_sizes);
   const auto send_bytes = [&](Buffer bytes) {
     const TimePoint now = clock_.Now();
-    return replier.SendBytes(std::move(bytes), request.urgency().GetDeadline(now),
-                             service_.limiter().IsCongested(request.urgency(), now));
+    return replier.SendBytes(std::move(bytes), request.scheduling().GetDeadline(now),
+                             service_.limiter().IsCongested(request.scheduling(), now));
   };
   co_return co_await service_.SendObject(request, {.key = AddBucket(message.key),
                                                    .version = std::move(message.version),
@@ -191,7 +197,7 @@ Task<Status> RpcHandler::ReceiveContent(ServerCall& call, ThrottledRequest& requ
 }
 
 Task<Status> RpcHandler::StatObject(ServerCall& call, wire::SourceKeyRequestT& message) {
-  ThrottledRequest request = service_.MakeRequest(GetUrgencyOfKey(message.key));
+  ThrottledRequest request = service_.MakeRequest(GetSchedulingParametersOfKey(message.key));
   if (Status status = co_await request.WaitForAdmission(); !status) co_return status;
   co_return (co_await service_.store().Stat(AddBucket(message.key)))
       .transform([&](SourceObject object) {
@@ -201,7 +207,7 @@ Task<Status> RpcHandler::StatObject(ServerCall& call, wire::SourceKeyRequestT& m
 }
 
 Task<Status> RpcHandler::ListObjects(ServerCall& call, wire::SourceListRequestT& message) {
-  ThrottledRequest request = service_.MakeRequest(GetUrgencyOfKey(message.prefix));
+  ThrottledRequest request = service_.MakeRequest(GetSchedulingParametersOfKey(message.prefix));
   if (Status status = co_await request.WaitForAdmission(); !status) co_return status;
   SourceListing listing{.prefix = AddBucket(message.prefix),
                         .start_after = AddBucket(message.start_after),
@@ -227,6 +233,35 @@ Task<Status> RpcHandler::DeleteObject(ServerCall& call, wire::SourceKeyRequestT&
   if (status) status = co_await request.WaitForAdmission();
   if (status) status = DiscardValue(co_await service_.store().Delete(std::move(key)));
   co_return status;
+}
+
+Task<Status> RpcHandler::DeleteObjects(ServerCall& call, wire::SourceDeleteBatchRequestT& message) {
+  if (message.keys.empty() || message.keys.size() > kMaxDeleteBatchSize) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "a batch needs 1 to {} keys, not {}",
+                        kMaxDeleteBatchSize, message.keys.size());
+  }
+  DeleteBatch batch;
+  if (!message.required_key.empty()) batch.required_key = AddBucket(message.required_key);
+  for (const std::string& key : message.keys) {
+    batch.keys.push_back(AddBucket(key));
+    const Status allowed = CheckObjectAccess(call.peer(), ObjectAccess::kDelete, batch.keys.back());
+    if (!allowed) co_return allowed;
+  }
+  ThrottledRequest request = service_.MakeRequest({.priority = Priority::kPublish});
+  if (Status status = co_await request.WaitForAdmission(); !status) co_return status;
+  const Result<DeleteResults> results = co_await service_.store().DeleteObjects(std::move(batch));
+  if (!results) co_return DiscardValue(results);
+  wire::SourceDeleteBatchReplyT reply;
+  for (const auto& [index, result] : std::views::enumerate(*results)) {
+    if (result) continue;
+    const Error error = MakeDiskErrorRetryable(result.error());
+    reply.failures.push_back(std::make_unique<wire::SourceDeleteFailureT>(
+        wire::SourceDeleteFailureT{.key_index = static_cast<uint32_t>(index),
+                                   .code = std::to_underlying(error.code),
+                                   .message = error.message}));
+  }
+  call.SetLastReply({Serialize(reply)}, kNoDeadline);
+  co_return {};
 }
 
 }  // namespace tidepool

@@ -27,6 +27,7 @@ class RpcHandler {
   Task<Status> StatObject(ServerCall& call, wire::SourceKeyRequestT& message);
   Task<Status> ListObjects(ServerCall& call, wire::SourceListRequestT& message);
   Task<Status> DeleteObject(ServerCall& call, wire::SourceKeyRequestT& message);
+  Task<Status> DeleteObjects(ServerCall& call, wire::SourceDeleteBatchRequestT& message);
   Task<Status> ReceiveContent(ServerCall& call, ThrottledRequest& request, uint64_t size,
                               DirectoryStore::Upload& upload, uint64_t& checksum);
 

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "source/roster_urgency.h"
+#include "source/pin_session_table_scheduling.h"
 
 namespace tidepool {
 namespace {
@@ -13,8 +13,8 @@ namespace {
 constexpr Duration kBurst = 20ms;
 // The 0.99 quantile of the standard normal distribution.
 constexpr double kNormalP99 = 2.3263;
-// A metadata node has one read of the roster in progress.
-constexpr size_t kRosterSlotCount = 64;
+// A metadata node has one read of the pin session table in progress.
+constexpr size_t kPinSessionTableSlotCount = 64;
 
 }  // namespace
 
@@ -25,38 +25,40 @@ void SharedLimiter::SetLimits(const SourceLimits& limits) {
               TokenBucket(limits.shared_rate, kBurst), TokenBucket(limits.request_rate, kBurst)};
 }
 
-Status SharedLimiter::AdmitRequest(const Urgency& urgency, TimePoint now, Random& random) {
+Status SharedLimiter::AdmitRequest(const SchedulingParameters& scheduling, TimePoint now,
+                                   Random& random) {
   const std::scoped_lock lock(mutex_);
   counters_.request_count.Add();
-  const bool has_capacity = HasCapacityFor(urgency, now, limits_.max_pending_requests);
+  const bool has_capacity = HasCapacityFor(scheduling, now, limits_.max_pending_requests);
   if (!has_capacity || std::bernoulli_distribution(limits_.error_fraction)(random)) {
     counters_.refused_count.Add();
-    if (!has_capacity && urgency.priority == Priority::kPublish)
+    if (!has_capacity && scheduling.priority == Priority::kPublish)
       counters_.blocked_write_count.Add();
     return MakeError(ErrorCode::kOverloaded, "refused by limits.{} with {} requests pending",
                      has_capacity ? "error_fraction" : "max_pending_requests",
                      counters_.pending_count.value());
   }
   counters_.pending_count.Add(1);
-  ++pending_count_by_job_[urgency.job_id];
+  ++pending_count_by_job_[scheduling.job_id];
   return {};
 }
 
-void SharedLimiter::FinishRequest(const Urgency& urgency) {
+void SharedLimiter::FinishRequest(const SchedulingParameters& scheduling) {
   const std::scoped_lock lock(mutex_);
   counters_.pending_count.Add(-1);
-  if (--pending_count_by_job_[urgency.job_id] == 0) pending_count_by_job_.erase(urgency.job_id);
+  if (--pending_count_by_job_[scheduling.job_id] == 0)
+    pending_count_by_job_.erase(scheduling.job_id);
 }
 
 // Above half of the limit, a job may hold only as many requests as there are free slots. Jobs that
 // flood the server therefore leave slots for the others, and early reads and writes stop where
 // congestion begins.
-bool SharedLimiter::HasCapacityFor(const Urgency& urgency, TimePoint now,
+bool SharedLimiter::HasCapacityFor(const SchedulingParameters& scheduling, TimePoint now,
                                    size_t max_pending_count) const {
   const auto pending_count = static_cast<size_t>(counters_.pending_count.value());
-  const auto job = pending_count_by_job_.find(urgency.job_id);
+  const auto job = pending_count_by_job_.find(scheduling.job_id);
   const size_t job_pending_count = job == pending_count_by_job_.end() ? 0 : job->second;
-  if (urgency.priority == Priority::kPublish) {
+  if (scheduling.priority == Priority::kPublish) {
     // A client can delay its responses for as long as it likes, so they keep no write out.
     const int64_t busy_count = counters_.pending_count.value() - counters_.sending_count.value();
     // The writers of one draft could win every free slot, so a job leaves an eighth of its count,
@@ -65,18 +67,20 @@ bool SharedLimiter::HasCapacityFor(const Urgency& urgency, TimePoint now,
         static_cast<int64_t>(job_pending_count == 0 ? 0 : std::max(job_pending_count / 8, 1UZ));
     return std::cmp_less(4 * (busy_count + reserved_count), max_pending_count);
   }
-  if (urgency.IsEarly(now)) return 4 * pending_count < max_pending_count;
+  if (scheduling.IsEarly(now)) return 4 * pending_count < max_pending_count;
   if (pending_count < max_pending_count / 2) return true;
-  if (urgency.job_id == kRosterJobId) return job_pending_count < kRosterSlotCount;
+  if (scheduling.job_id == kPinSessionTableJobId)
+    return job_pending_count < kPinSessionTableSlotCount;
   return pending_count + job_pending_count < max_pending_count;
 }
 
-bool SharedLimiter::IsCongested(const Urgency& urgency, TimePoint now) const {
+bool SharedLimiter::IsCongested(const SchedulingParameters& scheduling, TimePoint now) const {
   const std::scoped_lock lock(mutex_);
-  if (HasCapacityFor(urgency, now, limits_.max_pending_requests / 2)) return false;
-  return urgency.IsEarly(now) || std::cmp_greater_equal(pending_count_by_job_.at(urgency.job_id) *
-                                                            pending_count_by_job_.size(),
-                                                        counters_.pending_count.value());
+  if (HasCapacityFor(scheduling, now, limits_.max_pending_requests / 2)) return false;
+  return scheduling.IsEarly(now) ||
+         std::cmp_greater_equal(
+             pending_count_by_job_.at(scheduling.job_id) * pending_count_by_job_.size(),
+             counters_.pending_count.value());
 }
 
 Duration SharedLimiter::SampleLatency(Random& random) const {

@@ -10,7 +10,7 @@
 #include "base/random.h"
 #include "base/result.h"
 #include "base/token_bucket.h"
-#include "source/urgency.h"
+#include "source/scheduling_parameters.h"
 #include "source_server/source_server_config.h"
 
 namespace tidepool {
@@ -38,13 +38,13 @@ class SharedLimiter {
   void SetLimits(const SourceLimits& limits);
 
   // Fails with kOverloaded. A successful call must be paired with FinishRequest().
-  Status AdmitRequest(const Urgency& urgency, TimePoint now, Random& random);
-  void FinishRequest(const Urgency& urgency);
+  Status AdmitRequest(const SchedulingParameters& scheduling, TimePoint now, Random& random);
+  void FinishRequest(const SchedulingParameters& scheduling);
 
   // Returns whether an admitted request would be refused under half the limit, and is early or of a
   // job that has at least its share of the pending requests. Clients that then slow down avoid
   // refusals, which cost the server almost as much CPU time as small reads.
-  [[nodiscard]] bool IsCongested(const Urgency& urgency, TimePoint now) const;
+  [[nodiscard]] bool IsCongested(const SchedulingParameters& scheduling, TimePoint now) const;
 
   Duration SampleLatency(Random& random) const;
   [[nodiscard]] bool IsLimited(RateKind kind) const;
@@ -58,7 +58,7 @@ class SharedLimiter {
   SourceServerCounters& counters() { return counters_; }
 
  private:
-  [[nodiscard]] bool HasCapacityFor(const Urgency& urgency, TimePoint now,
+  [[nodiscard]] bool HasCapacityFor(const SchedulingParameters& scheduling, TimePoint now,
                                     size_t max_pending_count) const;
 
   SourceServerCounters counters_;

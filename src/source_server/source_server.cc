@@ -12,12 +12,12 @@ namespace tidepool {
 namespace {
 
 // By default each of up to 200 disk threads gets a heap of its own, which keeps the memory of the
-// largest directory that the thread has ever listed. See journal/source-backpressure.md.
+// largest directory that the thread has ever listed. See journal/design/source-backpressure.md.
 void LimitRetainedMemory() {
   mallopt(M_ARENA_MAX, 8);
   // A fixed threshold, above the size of transfer buffers, returns large listings to the kernel.
-  mallopt(M_MMAP_THRESHOLD, 384 << 10);
-  mallopt(M_TRIM_THRESHOLD, 4 << 20);
+  mallopt(M_MMAP_THRESHOLD, kMaxBulkPayloadSize + (128 << 10));
+  mallopt(M_TRIM_THRESHOLD, 8 << 20);
 }
 
 // Reports an unusable directory or credentials before the server starts to listen.

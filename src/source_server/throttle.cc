@@ -7,7 +7,7 @@ namespace tidepool {
 
 struct Throttle::RemoteCall {
   RateKind kind;
-  Urgency urgency;
+  SchedulingParameters scheduling;
   uint64_t amount;
   Event granted;  // Belongs to the caller's thread.
   // These belong to the throttle's thread.
@@ -26,18 +26,19 @@ RateWaiter Throttle::MakeRemoteWaiter(EventLoop& own_loop, EventLoop& caller_loo
   return std::bind_front(&Throttle::WaitRemotely, this, std::ref(own_loop), std::ref(caller_loop));
 }
 
-Task<> Throttle::WaitForRate(RateKind kind, Urgency urgency, uint64_t amount, Demand& demanded) {
+Task<> Throttle::WaitForRate(RateKind kind, SchedulingParameters scheduling, uint64_t amount,
+                             Demand& demanded) {
   const auto permit =
-      co_await queues_.at(std::to_underlying(kind)).Acquire(urgency, amount, &demanded);
+      co_await queues_.at(std::to_underlying(kind)).Acquire(scheduling, amount, &demanded);
   const TimePoint now = clock_.Now();
   const TimePoint available_time = limiter_.Reserve(kind, amount, now);
   if (available_time > now) co_await clock_.SleepUntil(available_time);
 }
 
 Task<> Throttle::WaitRemotely(EventLoop& own_loop, EventLoop& caller_loop, RateKind kind,
-                              Urgency urgency, uint64_t amount, Demand& demanded) {
+                              SchedulingParameters scheduling, uint64_t amount, Demand& demanded) {
   if (!limiter_.IsLimited(kind)) co_return;
-  const auto call = std::make_shared<RemoteCall>(kind, urgency, amount);
+  const auto call = std::make_shared<RemoteCall>(kind, scheduling, amount);
   own_loop.Post(
       [this, &caller_loop, call] { remote_calls_.Spawn(ServeRemoteCall(caller_loop, call)); });
   const boost::scope::defer_guard cancel([&] {
@@ -53,7 +54,7 @@ Task<> Throttle::WaitRemotely(EventLoop& own_loop, EventLoop& caller_loop, RateK
 Task<> Throttle::ServeRemoteCall(EventLoop& caller_loop, std::shared_ptr<RemoteCall> call) {
   TaskGroup wait;
   wait.Spawn([&]() -> Task<> {
-    co_await WaitForRate(call->kind, call->urgency, call->amount, call->demanded);
+    co_await WaitForRate(call->kind, call->scheduling, call->amount, call->demanded);
     caller_loop.Post([call] { call->granted.Set(); });
     call->ended.Set();
   });

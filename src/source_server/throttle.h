@@ -12,7 +12,8 @@ namespace tidepool {
 
 // Waits until `amount` units of a rate are available to a request. For `demanded`, see
 // FairQueue::Acquire.
-using RateWaiter = std::function<Task<>(RateKind, Urgency, uint64_t amount, Demand& demanded)>;
+using RateWaiter =
+    std::function<Task<>(RateKind, SchedulingParameters, uint64_t amount, Demand& demanded)>;
 
 // Orders all requests of a server that wait for a limited rate. Each rate has a fair queue whose
 // head alone holds a reservation, so a later, more urgent request can overtake the rest.
@@ -29,9 +30,10 @@ class Throttle {
  private:
   struct RemoteCall;
 
-  Task<> WaitForRate(RateKind kind, Urgency urgency, uint64_t amount, Demand& demanded);
-  Task<> WaitRemotely(EventLoop& own_loop, EventLoop& caller_loop, RateKind kind, Urgency urgency,
-                      uint64_t amount, Demand& demanded);
+  Task<> WaitForRate(RateKind kind, SchedulingParameters scheduling, uint64_t amount,
+                     Demand& demanded);
+  Task<> WaitRemotely(EventLoop& own_loop, EventLoop& caller_loop, RateKind kind,
+                      SchedulingParameters scheduling, uint64_t amount, Demand& demanded);
   Task<> ServeRemoteCall(EventLoop& caller_loop, std::shared_ptr<RemoteCall> call);
 
   Clock& clock_;

@@ -3,26 +3,27 @@
 namespace tidepool {
 
 ThrottledRequest::~ThrottledRequest() {
-  if (is_admitted_) limiter_.FinishRequest(urgency_);
+  if (is_admitted_) limiter_.FinishRequest(scheduling_);
 }
 
 Task<Status> ThrottledRequest::WaitForAdmission() {
-  const Status status = limiter_.AdmitRequest(urgency_, runtime_.clock().Now(), runtime_.random());
+  const Status status =
+      limiter_.AdmitRequest(scheduling_, runtime_.clock().Now(), runtime_.random());
   if (!status) co_return status;
   is_admitted_ = true;
-  co_await wait_for_rate_(RateKind::kRequest, urgency_, 1, demanded_);
+  co_await wait_for_rate_(RateKind::kRequest, scheduling_, 1, demanded_);
   const Duration latency = limiter_.SampleLatency(runtime_.random());
   if (latency > 0s) co_await runtime_.clock().Sleep(latency);
   co_return {};
 }
 
 Task<> ThrottledRequest::WaitForBytes(RateKind direction, uint64_t byte_count) {
-  co_await wait_for_rate_(direction, urgency_, byte_count, demanded_);
-  co_await wait_for_rate_(RateKind::kShared, urgency_, byte_count, demanded_);
+  co_await wait_for_rate_(direction, scheduling_, byte_count, demanded_);
+  co_await wait_for_rate_(RateKind::kShared, scheduling_, byte_count, demanded_);
 }
 
 void ThrottledRequest::RaiseToDemand(TimePoint deadline) {
-  urgency_.RaiseToDemand(deadline);
+  scheduling_.RaiseToDemand(deadline);
   demanded_.Advance(deadline);
 }
 

@@ -10,8 +10,11 @@ namespace tidepool {
 class ThrottledRequest {
  public:
   ThrottledRequest(Runtime& runtime, SharedLimiter& limiter, const RateWaiter& wait_for_rate,
-                   Urgency urgency)
-      : runtime_(runtime), limiter_(limiter), wait_for_rate_(wait_for_rate), urgency_(urgency) {}
+                   SchedulingParameters scheduling)
+      : runtime_(runtime),
+        limiter_(limiter),
+        wait_for_rate_(wait_for_rate),
+        scheduling_(scheduling) {}
   ThrottledRequest(ThrottledRequest&&) = delete;
   ~ThrottledRequest();
 
@@ -21,19 +24,19 @@ class ThrottledRequest {
   // Applies the rate of `direction`, which is kRead or kWrite, and the shared rate.
   Task<> WaitForBytes(RateKind direction, uint64_t byte_count);
   Task<FairQueue::Permit> AcquirePermit(FairQueue& queue, size_t cost) {
-    return queue.Acquire(urgency_, cost, &demanded_);
+    return queue.Acquire(scheduling_, cost, &demanded_);
   }
 
   // Makes the request due, in the queues where it waits and in all later ones.
   void RaiseToDemand(TimePoint deadline);
 
-  [[nodiscard]] const Urgency& urgency() const { return urgency_; }
+  [[nodiscard]] const SchedulingParameters& scheduling() const { return scheduling_; }
 
  private:
   Runtime& runtime_;
   SharedLimiter& limiter_;
   const RateWaiter& wait_for_rate_;
-  Urgency urgency_;
+  SchedulingParameters scheduling_;
   Demand demanded_;
   bool is_admitted_ = false;
 };

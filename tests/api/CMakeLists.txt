@@ -1,4 +1,4 @@
-# These need a running cluster, so tests/cluster/test_cpp_api.py runs them rather than CTest.
+# These need a running cluster, so tests/cluster/reading/test_cpp_api.py runs them rather than CTest.
 if(TIDEPOOL_BUILD_TESTS)
   add_executable(api_test draft_test.cc fork_test.cc version_test.cc)
   target_link_libraries(api_test PRIVATE tidepool_client GTest::gmock GTest::gtest_main)

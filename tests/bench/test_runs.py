@@ -6,9 +6,13 @@ import shutil
 import signal
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 
 import pytest
+
+from bench.timeline.summary import build_timeline
+from bench.timeline.trace import Trace
 
 ROOT = Path(__file__).parents[2]
 SMOKE = ROOT / "bench/scenarios/smoke.toml"
@@ -113,9 +117,63 @@ def test_restart_reports_lost_time_and_repeated_steps(run_harness, system):
     job = result["jobs"]["train"]
     resume_step = job["starts"][1]["first_step"]
     assert resume_step >= 10  # The save of step 20 has waited for the publish of step 10.
+    if system == "tidepool":
+        assert resume_step > 20  # Only a snapshot is newer than the last version.
     assert job["repeated_step_count"] >= 25 - resume_step
     assert job["lost_time_fraction"] == pytest.approx(1 - (5 + 1) / job["wall_s"], abs=1e-5)
     assert job["save_blocked_ms"]["count"] >= 4 * (50 - resume_step) // 10
+
+
+def test_hosts_have_several_ranks_and_rack_labels(run_harness, tmp_path):
+    overrides = [*RESTORE_ONLY, "jobs.0.ranks_per_host=3", "hosts_per_rack=2"]
+    result = run_harness(SMOKE, "--loopback", f"--keep-logs={tmp_path}", overrides=overrides)
+    assert result["delivered_mib"] == 4 * 3 * 6
+    assert result["jobs"]["train"]["time_to_first_step_s"] > 0  # Every rank has reported.
+    configs = [(tmp_path / f"run-0/host-{index}.cache.toml").read_text() for index in range(4)]
+    assert [tomllib.loads(config)["rack"] for config in configs] == 2 * ["rack-0"] + 2 * ["rack-1"]
+
+
+def test_timeline_has_every_phase_and_is_reproduced_from_its_trace(run_harness, tmp_path):
+    overrides = [
+        'faults=[{at_step=15, kind="restart_job"}]',
+        "jobs.0.publish.snapshot_every_steps=2",
+    ]
+    options = ("--loopback", "--timeline", f"--keep-logs={tmp_path}")
+    result = run_harness(SMOKE, *options, overrides=overrides)
+    timeline = result["timeline"]["train"]
+    phases = {phase["title"].split(", median")[0]: phase for phase in timeline["phases"]}
+    starts = ("join", "get the state", "open", "restore", "vote", "first step")
+    repeated = ("step's data", "save, blocking", "snapshot", "durable save")
+    assert {*starts, *(f"restart 1: {name}" for name in starts), *repeated} <= phases.keys()
+    job = result["jobs"]["train"]
+    first_step_s = phases["first step"]["finish_s"][-1]
+    assert first_step_s == pytest.approx(job["time_to_first_step_s"], abs=0.1)
+    assert sum(timeline["limit_s"].values()) < job["wall_s"]
+    assert phases["whole job"]["hosts"]["user"] > 0
+    assert phases["whole job"]["services"]["source_written_mib_s"] > 0
+    trace = Trace.read_file(tmp_path / "run-0/trace.json.gz")
+    assert build_timeline(trace) == result["timeline"]
+
+
+def test_spare_takes_the_rank_of_a_destroyed_host(run_harness, tmp_path):
+    overrides = [
+        "hosts=[{count=4, memory_mib=32}, {count=2, memory_mib=32, spare=true}]",
+        'faults=[{at_step=15, kind="restart_job", destroy_hosts=[[1, 1]], uses_spares=true}]',
+    ]
+    run_harness(SMOKE, "--loopback", f"--keep-logs={tmp_path}", overrides=overrides)
+    spec = json.loads((tmp_path / "run-0/job-train-1.json").read_text())
+    assert spec["host_names"] == ["host-0", "host-4", "host-2", "host-3"]
+
+
+def test_a_lost_snapshot_costs_an_older_version_and_no_error(run_harness):
+    overrides = [
+        'faults=[{at_step=27, kind="restart_job", destroy_hosts=[[1, 3]], new_slice_count=1}]',
+        "jobs.0.compute_ms=100",
+        "jobs.0.publish.snapshot_every_steps=2",
+    ]
+    result = run_harness(SMOKE, "--loopback", overrides=overrides)
+    assert result["jobs"]["train"]["starts"][1]["first_step"] in (10, 20)
+    assert (result["error_count"], result["mismatch_count"]) == (0, 0)
 
 
 def test_two_jobs_publish_one_dataset_in_turns(run_harness):

@@ -39,6 +39,7 @@ def test_every_fault_scenario_covers_every_kind():
         ("jobs.0.hosts", [[0, 64]]),
         ("jobs.0.hosts", [[0, 3], [3, 5]]),
         ("jobs.0.barrier", 1),
+        ("jobs.0.ranks_per_host", 0),
         ("jobs.0.streams.0.order", "random"),
         ("jobs.0.restore.range_kib", [8, 4]),
         ("jobs.0.publish.every_steps", 0),

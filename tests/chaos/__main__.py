@@ -17,7 +17,7 @@ from tests.chaos.deployment import SERVICE_ROLES, Directories
 from tests.chaos.faults import FAULTS, GROUPS
 from tests.chaos.history import load_history
 from tests.chaos.local_run import record_local_run
-from tests.chaos.machine import request_read_back, run_machine
+from tests.chaos.machine import request_read_back, run_machine, run_snapshot_rank
 from tests.chaos.report import print_report
 from tests.chaos.sources import SOURCE_KINDS
 
@@ -58,10 +58,17 @@ def create_parser():
         command.add_argument("--history-dir", required=True, **directory)
         return command.add_argument
 
-    add = add_command("start-machine", start_machine, "run this machine's servers and workers")
-    add("--host-list", type=parse_path, required=True, metavar="FILE", help="one name a line")
-    add("--host-index", type=int, required=True, help="this machine's line, from 0")
-    add("--data-dir", required=True, **directory)
+    def add_machine_command(name, function, description):
+        add = add_command(name, function, description)
+        add("--host-list", type=parse_path, required=True, metavar="FILE", help="one name a line")
+        add("--host-index", type=int, required=True, help="this machine's line, from 0")
+        add("--data-dir", required=True, **directory)
+        return add
+
+    add_machine_command("start-machine", start_machine, "run this machine's servers and workers")
+    add = add_machine_command("run-rank", run_rank, "run this machine's rank of the snapshot job")
+    add("--attempt", type=int, required=True, help="1, and one more for each later launch")
+    add("--step-count", type=int, default=0, help="(default: until it is killed or fenced)")
     add_command("read-back", read_back, "stop this machine's workers and read every version")
     add = add_command("check", check_gathered_histories, "check the histories below a directory")
     add("--clock-tolerance", default=0.1, help="between two machines (default: 0.1)", **seconds)
@@ -91,7 +98,8 @@ def run_locally(options):
     return exit_code
 
 
-def start_machine(options):
+def prepare_machine(options):
+    """Returns the arguments that `run_machine` and `run_snapshot_rank` share."""
     host_names = options.host_list.read_text(encoding="utf-8-sig").split()
     if len(host_names) <= len(SERVICE_ROLES):
         raise RunError(f"--host-list needs more than {len(SERVICE_ROLES)} names")
@@ -99,7 +107,16 @@ def start_machine(options):
         raise RunError(f"--host-index must be from 0 to {len(host_names) - 1}")
     options.history_dir.mkdir(parents=True, exist_ok=True)
     directories = Directories(options.data_dir, options.history_dir)
-    asyncio.run(run_machine(host_names, options.host_index, directories, options.seed))
+    return host_names, options.host_index, directories, options.seed
+
+
+def start_machine(options):
+    asyncio.run(run_machine(*prepare_machine(options)))
+
+
+def run_rank(options):
+    asyncio.run(run_snapshot_rank(*prepare_machine(options), options.attempt, options.step_count))
+    return 0
 
 
 def read_back(options):

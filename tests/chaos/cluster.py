@@ -20,6 +20,7 @@ from tests.chaos.checker.promises import Promise
 from tests.chaos.clients.recorded_client import RecordedClient
 from tests.chaos.deployment import Deployment, list_roles
 from tests.chaos.history import Recorder
+from tests.chaos.snapshot_job import SnapshotJobController
 from tests.support.cluster import send_http_request
 
 # After a failure, a client backs off from the source for up to 1 s.
@@ -109,6 +110,7 @@ class LocalCluster(Deployment):
         self.random = random.Random(options.seed)
         self.programs = {}  # By endpoint and name.
         self.clients = []  # One HostClient for each host.
+        self.snapshot_job = SnapshotJobController(self)
 
     # The link faults of the benchmark harness call these two methods of their testbed.
     def select_local(self, endpoints):
@@ -179,7 +181,7 @@ class LocalCluster(Deployment):
     @contextlib.asynccontextmanager
     async def keep_killed(self, endpoints, *names):
         programs = self.select_programs(endpoints, *names)
-        with self._record_action("kill", endpoints, programs=names):
+        with self.record_action("kill", endpoints, programs=names):
             for program in programs:
                 program.kill_process()
             await asyncio.gather(*(program.wait_for_exit() for program in programs))
@@ -189,7 +191,7 @@ class LocalCluster(Deployment):
     @contextlib.asynccontextmanager
     async def keep_paused(self, endpoints, *names):
         programs = self.select_programs(endpoints, *names)
-        with self._record_action("pause", endpoints, programs=names):
+        with self.record_action("pause", endpoints, programs=names):
             for program in programs:
                 program.send_signal(signal.SIGSTOP)
             yield
@@ -198,7 +200,7 @@ class LocalCluster(Deployment):
 
     @contextlib.asynccontextmanager
     async def drop_packets(self, senders, receivers):
-        with self._record_action("drop", senders, receivers=[each.name for each in receivers]):
+        with self.record_action("drop", senders, receivers=[each.name for each in receivers]):
             async with drop_traffic(self, senders, receivers):
                 yield
 
@@ -216,7 +218,7 @@ class LocalCluster(Deployment):
             async with self.source_tier.apply_limits(self, limits):
                 yield
 
-    def _record_action(self, action, endpoints, **details):
+    def record_action(self, action, endpoints, **details):
         targets = [endpoint.name for endpoint in endpoints]
         return self.recorder.record_operation("action", action=action, targets=targets, **details)
 

@@ -139,6 +139,7 @@ class Deployment:
             "state_directory": directory,
             **self.source_tier.get_server_settings(),
             "cache.memory_size": memory_size or self.node_memory_size,
+            "snapshot_memory": 64 * MIB,
             "cache.flash_size": flash_size,
             "cache.flash_directory": directory / "flash",
         }
@@ -168,8 +169,9 @@ class Deployment:
 
     def _write_config(self, name, settings):
         path = self.directories.history / f"{name}.toml"
-        path.write_text(format_toml(settings))
-        return path
+        # A running process may be reading the file.
+        path.with_suffix(".new").write_text(format_toml(settings))
+        return path.with_suffix(".new").replace(path)
 
     def _create_etcd(self, endpoint, members):
         directory, scheme = self.get_directory(endpoint), self.credentials.scheme

@@ -112,11 +112,12 @@ class History:
 
 def load_history(directory):
     """Reads every history file below `directory`."""
-    operations = []
-    for path in directory.rglob("*.jsonl"):
-        fields_by_id = {}
-        # The text after the last newline is a line that a kill interrupted, or empty.
-        for fields in map(json.loads, path.read_text().split("\n")[:-1]):
-            fields_by_id.setdefault(fields["id"], {}).update(fields)
-        operations += [Operation(path.stem, **fields) for fields in fields_by_id.values()]
-    return History(operations)
+    return History(each for path in directory.rglob("*.jsonl") for each in load_operations(path))
+
+
+def load_operations(path):
+    fields_by_id = {}
+    # The text after the last newline is a line that a kill interrupted, or empty.
+    for fields in map(json.loads, path.read_text().split("\n")[:-1]):
+        fields_by_id.setdefault(fields["id"], {}).update(fields)
+    return [Operation(path.stem, **fields) for fields in fields_by_id.values()]

@@ -1,6 +1,7 @@
 """A whole run on this machine: start the cluster and its load, inject faults, read back."""
 
 import asyncio
+import contextlib
 import os
 import random
 import time
@@ -11,10 +12,17 @@ from bench.harness.networks import NamespaceNetwork
 from bench.harness.processes import run_command
 from tests.chaos.cluster import LocalCluster
 from tests.chaos.deployment import CONTINUOUS_WORKLOADS, Directories
-from tests.chaos.faults import DEFAULT_GROUPS, GROUPS, generate_random_steps, select_faults
+from tests.chaos.faults import (
+    DEFAULT_GROUPS,
+    GROUPS,
+    RANDOM_GROUPS,
+    generate_random_steps,
+    select_faults,
+)
 from tests.chaos.faults.cleanup import remove_all_data
 from tests.chaos.machine import run_read_back, stop_workers
 from tests.chaos.scheduling import record_scheduling_delays
+from tests.chaos.snapshot_job import finish_snapshot_job
 
 STEP_TIMEOUT_S = 120
 # /run is a private tmpfs of this process, so the kernel removes the data and stale mounts.
@@ -43,7 +51,12 @@ async def _run_cluster(cluster):
         )
         try:
             await asyncio.wait_for(cluster.start_cluster(), STEP_TIMEOUT_S)
-            await _inject_faults(cluster)
+            async with asyncio.TaskGroup() as tasks:
+                relaunches = tasks.create_task(cluster.snapshot_job.relaunch_periodically())
+                await _inject_faults(cluster)
+                async with cluster.snapshot_job.lock:
+                    relaunches.cancel()
+            await _run_step(cluster, [finish_snapshot_job])
             await stop_workers(cluster.select_programs(cluster.hosts, *CONTINUOUS_WORKLOADS))
             await run_read_back(cluster, cluster.hosts[-1])
             await _run_step(cluster, [remove_all_data])
@@ -51,6 +64,7 @@ async def _run_cluster(cluster):
             cluster.recorder.record_event("crash", message=traceback.format_exc())
         finally:
             monitor.cancel()
+            await cluster.snapshot_job.kill_attempts()
             for program in cluster.programs.values():
                 program.kill_process()
                 await program.wait_for_exit()
@@ -58,11 +72,11 @@ async def _run_cluster(cluster):
 
 async def _inject_faults(cluster):
     options = cluster.options
-    faults = select_faults(options.fault or DEFAULT_GROUPS)
     if options.duration is None:
-        for fault in faults:
+        for fault in select_faults(options.fault or DEFAULT_GROUPS):
             await _run_step(cluster, [fault])
         return
+    faults = select_faults(options.fault or RANDOM_GROUPS)
     steps = generate_random_steps(random.Random(options.seed), faults)
     deadline = time.monotonic() + options.duration
     while time.monotonic() < deadline:
@@ -81,7 +95,9 @@ async def _run_step(cluster, faults):
                 await fault(cluster)
 
     print(time.strftime("%T"), " + ".join(fault.__name__ for fault in faults), flush=True)
-    await asyncio.gather(*map(run_fault, faults))
+    # The job's requests would raise the baseline of the overload rules.
+    async with cluster.snapshot_job.keep_stopped() if is_overload else contextlib.nullcontext():
+        await asyncio.gather(*map(run_fault, faults))
 
 
 def _get_timed_process_ids(cluster):

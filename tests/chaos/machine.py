@@ -9,11 +9,14 @@ import signal
 
 from bench.harness.networks import HostListNetwork
 from bench.harness.processes import read_process_file
+from tests.chaos.clients.snapshot_rank import RANK_COUNT
 from tests.chaos.deployment import SERVICE_ROLES, Deployment, list_roles
 from tests.chaos.history import Recorder
 
 STOP_TIMEOUT_S = 120
 _PID_FILE_NAME = "machine.pid"
+_COPY_COUNT = 2
+_REJECTION_PROBABILITY = 0
 
 
 async def stop_workers(workers):
@@ -43,8 +46,8 @@ async def run_read_back(deployment, host):
     await _wait_for_workers([worker])
 
 
-async def run_machine(host_names, host_index, directories, seed):
-    """Runs this machine's programs until it is killed. SIGUSR1 ends the load and reads back."""
+def _create_deployment(host_names, host_index, directories, seed):
+    """Returns the deployment, this machine's endpoint and its recorder."""
     network = HostListNetwork(host_names, interface=None)
     roles = list_roles(host_count=len(host_names) - len(SERVICE_ROLES))
     endpoints = network.assign_endpoints(roles, list(range(len(host_names))))
@@ -57,6 +60,23 @@ async def run_machine(host_names, host_index, directories, seed):
         seed,
         lambda message: recorder.record_event("crash", message=message),
     )
+    return deployment, endpoint, recorder
+
+
+async def run_snapshot_rank(host_names, host_index, directories, seed, attempt, step_count):
+    """Runs this machine's rank of the snapshot job, if it is one of the first RANK_COUNT hosts."""
+    deployment, endpoint, _ = _create_deployment(host_names, host_index, directories, seed)
+    if endpoint in deployment.hosts[:RANK_COUNT]:
+        rank = (endpoint.index + attempt) % RANK_COUNT  # Each attempt moves the ranks.
+        arguments = (attempt, rank, _COPY_COUNT, step_count, _REJECTION_PROBABILITY)
+        worker = deployment.create_worker(endpoint, "snapshot_rank", *map(str, arguments))
+        await worker.start_process()
+        await worker.wait_for_exit()
+
+
+async def run_machine(host_names, host_index, directories, seed):
+    """Runs this machine's programs until it is killed. SIGUSR1 ends the load and reads back."""
+    deployment, endpoint, recorder = _create_deployment(host_names, host_index, directories, seed)
     read_back_request = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, read_back_request.set)
 

@@ -4,6 +4,7 @@ from collections import Counter
 
 from tests.chaos.checker.latency import select_timed_reads
 from tests.chaos.checker.overload import measure_overloads
+from tests.chaos.checker.snapshots import SavedStates, count_restores
 
 MAX_PRINTED_PER_PROMISE = 5
 
@@ -14,6 +15,7 @@ def summarize_history(history):
     return {
         "operations": Counter(operation.kind for operation in history.operations),
         "reads": Counter(read.arguments["interface"] for read in reads),
+        "restores": count_restores(SavedStates(history)),
         "errors": Counter(f"{each.kind}:{each.error}" for each in history.operations if each.error),
         "faults": Counter(fault.arguments["name"] for fault in history.select_operations("fault")),
     }

@@ -33,7 +33,13 @@ def run_chaos(tmp_path):
 
 @pytest.mark.parametrize(
     "groups",
-    ["nodes network clients reads", "services publishes", "pins overload_full_source", "appends"],
+    [
+        "nodes network clients reads",
+        "services publishes",
+        "pins overload_full_source",
+        "appends",
+        "snapshots",
+    ],
 )
 def test_promises_hold_under_each_fault(run_chaos, groups):
     run_chaos(*(f"--fault={group}" for group in groups.split()))
@@ -81,4 +87,5 @@ def test_violations_in_a_real_cluster_fail_the_run(run_chaos):
         (Promise.PIN_ISOLATION, "read"),
         (Promise.BOUNDED_FAILOVER, "read"),
         (Promise.LINEARIZABILITY, "list_versions"),
+        (Promise.SURVIVAL, "snapshot_vote"),
     }

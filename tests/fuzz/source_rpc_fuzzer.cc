@@ -62,7 +62,7 @@ void RunInput(MutableByteView input) {
 
   RpcClient client(process, {});
   for (const Method method : {kSourceReadMethod, kSourcePutMethod, kSourceStatMethod,
-                              kSourceListMethod, kSourceDeleteMethod}) {
+                              kSourceListMethod, kSourceDeleteMethod, kSourceDeleteBatchMethod}) {
     std::ignore = simulator.Run(WithTimeout(
         process.clock(), 100ms, RunCall(client, config.listen, method, Buffer::Copy(input))));
   }

@@ -3,6 +3,7 @@
 import io
 import json
 import os
+import shutil
 import subprocess
 import sys
 
@@ -46,7 +47,13 @@ def test_aws_cli(signed_gateway, bucket, tmp_path_factory, tmp_path, monkeypatch
     monkeypatch.setenv("AWS_CONFIG_FILE", str(config_path))
     command = ["aws", "--endpoint-url", signed_gateway.endpoint, "s3"]
     sync = [*command, "sync", f"s3://{bucket}/1", tmp_path]
-    assert b"download:" in subprocess.check_output(sync)
+    result = subprocess.run(sync, capture_output=True)
+    # The CLI's CRT client fails like this if a reply arrives before it has stored its own future.
+    if b"'NoneType' object has no attribute 'result'" in result.stderr:
+        shutil.rmtree(tmp_path)
+        result = subprocess.run(sync, capture_output=True)
+    assert result.returncode == 0, result.stderr
+    assert b"download:" in result.stdout
     assert read_tree(tmp_path) == OBJECTS
     assert subprocess.check_output(sync) == b""
     upload = subprocess.run(

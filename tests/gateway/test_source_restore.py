@@ -107,6 +107,22 @@ def test_an_open_version_is_readable_without_the_metadata_service(start_cluster,
             assert gateway.send_request("GET", f"/{dataset}/1/key").body == b"text"
 
 
+def test_a_download_of_latest_continues_without_the_metadata_service(start_cluster, dataset):
+    cluster = start_cluster("--set=client.metadata_timeout=10m", host_count=1)
+    cluster.publish(dataset, {"key": b"text"})
+    path = f"/{dataset}/latest/key"
+    with (
+        run_server("gateway", environment=cluster.environment) as gateway,
+        contextlib.ExitStack() as stack,
+    ):
+        etag = gateway.send_request("HEAD", path).headers["ETag"]
+        for process in cluster.get_processes("meta"):
+            process.pause()
+            stack.callback(process.resume)
+        headers = {"Range": "bytes=1-", "If-Match": etag}
+        assert gateway.send_request("GET", path, headers).body == b"ext"
+
+
 def test_a_missing_blob_is_not_reported_as_a_missing_key(gateway, cluster, dataset):
     cluster.publish(dataset, {"key": b"text" * 100_000})
     cluster.list_blobs(dataset)[-1].unlink()

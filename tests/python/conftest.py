@@ -1,3 +1,4 @@
+import gc
 import os
 import signal
 import socket
@@ -11,6 +12,12 @@ import pytest
 import tidepool
 
 RANK_STARTUP_DIRECTORY = Path(__file__).with_name("rank_startup")
+
+
+@pytest.fixture(autouse=True, scope="module")
+def collect_earlier_garbage():
+    """A forked worker crashes if it collects a Gloo group or a TCPStore of an earlier test."""
+    gc.collect()
 
 
 @pytest.fixture(autouse=True)

@@ -1,5 +1,5 @@
-#include "client/client_core.h"
-#include "meta/meta_testing.h"
+#include "client/api/client_core.h"
+#include "meta/testing/meta_testing.h"
 
 namespace tidepool {
 namespace {

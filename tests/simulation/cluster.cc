@@ -4,7 +4,7 @@
 #include "base/units.h"
 #include "draw.h"
 #include "format/blob_name.h"
-#include "meta/meta_service.h"
+#include "meta/server/meta_service.h"
 #include "node/node.h"
 #include "source_server/source_server.h"
 
@@ -72,6 +72,7 @@ void AddCacheNode(Cluster& cluster, const std::string& name, NodeRole role,
   config.thread_count = 1 + (random() % 2);
   config.cache.memory_size = config.thread_count * 16 * kMiB;
   config.cache.flash_size = DrawBoolean(random, 0.8) ? 32 * kMiB : 0;
+  config.snapshot_memory = 48 * kMiB;
   config.cache.flash_directory = "/flash";
   config.source = source;
   cluster.cache_nodes.push_back(

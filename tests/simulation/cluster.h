@@ -4,8 +4,8 @@
 #include <memory>
 #include <vector>
 
-#include "client/client_core.h"
-#include "meta/memory_catalog.h"
+#include "client/api/client_core.h"
+#include "meta/catalog/memory_catalog.h"
 #include "program.h"
 
 namespace tidepool::simulation {
@@ -41,6 +41,8 @@ struct Cluster {
   std::vector<Program*> clients;
   Semaphore disk_replacement_mutex{1};
   std::set<std::string> detached_blobs;  // Of the source, while one of its disks is replaced.
+  // Receives the root directories whenever a disk of the source's first endpoint is swapped.
+  std::function<void(const SimInode& detached, const SimInode& attached)> on_disk_swap;
 };
 
 // Returns a client that runs in `program` and uses its host's node, if there is one.

@@ -4,19 +4,11 @@
 #include <ranges>
 
 #include "draw.h"
-#include "meta/catalog_keys.h"
+#include "meta/catalog/catalog_keys.h"
 #include "second_cluster.h"
 
 namespace tidepool::simulation {
 namespace {
-
-// Returns a synced deep copy.
-SimInode CopyInode(const SimInode& inode) {
-  SimInode copy = inode;
-  for (auto& [name, child] : copy.entries) child = std::make_shared<SimInode>(CopyInode(*child));
-  copy.Sync();
-  return copy;
-}
 
 // One occurrence of a fault. Each method injects it, waits for `duration` and repairs it.
 struct Fault {
@@ -117,20 +109,23 @@ struct Fault {
     const auto disk = files.Find("/source");
     if (!disk) co_return;
     SimInode replacement = DrawBoolean(random) ? CopyInode(**disk) : SimInode{(*disk)->info};
-    const auto get_stamp = [&] {
+    const auto get_watermark = [&] {
       const auto entry = cluster.catalog.data.entries.find(kSourceIdentityKey);
       return entry == cluster.catalog.data.entries.end() ? "" : entry->second.value;
     };
-    // The second new stamp was written after the copy.
+    // The second new watermark was written after the copy.
     for (int change_count = 0; change_count < 2; ++change_count) {
       const TimePoint deadline = clock.Now() + 20s;
-      for (const std::string stamp = get_stamp(); stamp == get_stamp(); co_await clock.Sleep(5ms)) {
+      for (const std::string watermark = get_watermark(); watermark == get_watermark();
+           co_await clock.Sleep(5ms)) {
         if (clock.Now() > deadline) co_return;
       }
     }
     const auto swap_disks = [&] {
       target.Kill();
       std::swap(**disk, replacement);
+      if (cluster.on_disk_swap && &target == cluster.sources.front())
+        cluster.on_disk_swap(replacement, **disk);
       target.Start();
     };
     duration = std::min<Duration>(duration, 10s);
@@ -326,6 +321,13 @@ std::vector<FaultKind> DrawFaultKinds(Random& random) {
 }
 
 }  // namespace
+
+SimInode CopyInode(const SimInode& inode) {
+  SimInode copy = inode;
+  for (auto& [name, child] : copy.entries) child = std::make_shared<SimInode>(CopyInode(*child));
+  copy.Sync();
+  return copy;
+}
 
 Task<> InjectFaults(Cluster& cluster, Oracle& oracle, Duration duration,
                     std::string_view fault_name) {

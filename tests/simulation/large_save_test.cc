@@ -1,14 +1,15 @@
 // Many writers of one draft, each a process of its own, upload at once to a busy source.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <list>
 #include <print>
 
 #include "base/units.h"
-#include "client/client_core.h"
-#include "client/draft_writer.h"
-#include "meta/memory_catalog.h"
-#include "meta/meta_service.h"
+#include "client/api/client_core.h"
+#include "client/write/draft_writer.h"
+#include "meta/catalog/memory_catalog.h"
+#include "meta/server/meta_service.h"
 #include "sim/simulator.h"
 #include "source_server/source_server.h"
 
@@ -135,10 +136,10 @@ class LargeSaveTest : public ::testing::TestWithParam<Protocol> {
     EXPECT_LT(duration, shape.transfer_duration + kMaxBackoff + 1s);
     const int blob_count = shape.object_size > kMiB ? 2 : 1;  // The second has the checksums.
     EXPECT_LT(request_count / writer_count, blob_count * (20 + (duration / kMaxBackoff)));
-    // Only a first attempt sends content that the source has not admitted.
-    const bool is_resent = GetParam() == Protocol::kS3 || shape.object_size <= 16 * kKiB;
+    // No content is sent before the source admits it, except a writer's later blobs on S3.
+    const bool is_resent = GetParam() == Protocol::kS3 && blob_count > 1;
     EXPECT_LT(overhead_size,
-              (is_resent ? shape.object_size : 0) + (request_count / writer_count * kKiB));
+              (is_resent ? shape.object_size / 8 : 0) + (request_count / writer_count * kKiB));
   }
 
   // Checks that every remaining writer fails within `timeout` of now. The last attempts are
@@ -202,6 +203,17 @@ TEST_P(LargeSaveTest, OneMetadataNodeIsEnough) {
   EXPECT_TRUE(errors_.empty()) << errors_.front().message;
 }
 
+// A known issue: only the metadata nodes tell a refused writer of the other writers' progress.
+TEST_P(LargeSaveTest, RefusedUploadsFailWithoutAMetadataNode) {
+  StartSave({});
+  simulator_.RunFor(20s);
+  metadata_nodes_.clear();
+  WaitForWriters();
+  const bool has_refused_upload =
+      std::ranges::contains(errors_, ErrorCode::kOverloaded, &Error::code);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_refused_upload), "has_refused_upload");
+}
+
 TEST_P(LargeSaveTest, FinishOutlastsAnOutageOfTheCatalogWhileOthersUpload) {
   StartSave({});
   simulator_.RunFor(10s);
@@ -254,6 +266,49 @@ TEST_P(LargeSaveTest, AnotherDraftCommitsDuringTheSave) {
   EXPECT_LT(simulator_.clock().Now() - publish_time, kRetryTimeout / 2);
 }
 
+// An S3 store reserves no slot, so it refuses or queues the blob and each record of the commit.
+TEST_P(LargeSaveTest, AnotherDraftOutlastsTheSave) {
+  StartSave({.writer_count = 256, .transfer_duration = 240s});
+  simulator_.RunFor(20s);
+  const TimePoint publish_time = simulator_.clock().Now();
+  const auto writer = Require(AddClient().Publish("tokens"));
+  EXPECT_TRUE(simulator_.Run(writer->Write("shard", AsBytes(content_))));
+  EXPECT_EQ(Require(writer->Commit()).object_count, 1);
+  std::println("committed after {:.0f} s", ToSeconds(simulator_.clock().Now() - publish_time));
+  WaitForWriters();
+  EXPECT_TRUE(errors_.empty()) << errors_.front().message;
+}
+
+TEST_P(LargeSaveTest, CommitOutlastsAnotherSave) {
+  StartSave({.writer_count = 256, .transfer_duration = 240s});
+  const auto writer = Require(AddClient().Publish("tokens"));
+  EXPECT_TRUE(simulator_.Run(writer->Write("empty", {})));
+  simulator_.RunFor(20s);
+  EXPECT_EQ(Require(writer->Commit()).object_count, 1);
+}
+
+// A refused commit consults only its own metadata node, and one writer can saturate a store.
+TEST_P(LargeSaveTest, EveryMetadataNodeKnowsTheProgressOfOneWriter) {
+  StartCluster({.writer_count = 1024, .object_size = 5 * kMiB, .transfer_duration = 1s});
+  const auto writer = Require(AddClient().Publish("checkpoint"));
+  std::vector<ClientCore*> observers;
+  for (const Address& address : std::exchange(config_.metadata, {})) {
+    config_.metadata = {address};
+    observers.push_back(&AddClient());
+    Require(observers.back()->meta().ListDatasets());  // Resolves the cluster id.
+  }
+  for (int index = 0; index < 12; ++index) {
+    EXPECT_TRUE(simulator_.Run(writer->Write(std::to_string(index), AsBytes(content_))));
+    simulator_.RunFor(kRetryTimeout / 2);
+    const TimePoint min_time = simulator_.clock().Now() - kRetryTimeout;
+    for (ClientCore* observer : observers) {
+      ASSERT_GT(simulator_.Run(
+                    observer->meta().FindDraftProgressAfter(std::string(kAnyAttempt), min_time)),
+                min_time);
+    }
+  }
+}
+
 TEST_P(LargeSaveTest, WritersDoNotProbeTheStore) {
   StartSave({.max_pending_requests = 8192});
   const Counter& request_count = servers_.front()->limiter().counters().request_count;
@@ -264,8 +319,28 @@ TEST_P(LargeSaveTest, WritersDoNotProbeTheStore) {
               0.25 * static_cast<double>(shape_.writer_count));
 }
 
+// Most of the 256 directories have several blobs, and the listing of one would ask every server.
+TEST_P(LargeSaveTest, CommitDoesNotListEveryServerForFewBlobs) {
+  if (GetParam() == Protocol::kS3) GTEST_SKIP() << "An S3 store is one endpoint.";
+  StartSave({.writer_count = 768,
+             .object_size = kKiB,
+             .max_pending_requests = 8192,
+             .transfer_duration = 1s,
+             .server_count = 16});
+  WaitForWriters();
+  const auto count_requests = [this] {
+    uint64_t count = 0;
+    for (const auto& server : servers_) count += server->limiter().counters().request_count.value();
+    return count;
+  };
+  const uint64_t initial_count = count_requests();
+  EXPECT_EQ(Require(committer_->Commit(names_)).object_count, shape_.writer_count);
+  std::println("the commit made {} requests", count_requests() - initial_count);
+  EXPECT_LT(count_requests() - initial_count, 2 * shape_.writer_count);
+}
+
 // The following have the default limits. They take minutes and up to tens of GiB, so they run only
-// with --gtest_also_run_disabled_tests. See journal/busy-source-uploads.md.
+// with --gtest_also_run_disabled_tests. See journal/design/busy-source-uploads.md.
 TEST_P(LargeSaveTest, DISABLED_With4096Writers) {
   CheckSave({.writer_count = 4096, .max_pending_requests = 8192});
 }

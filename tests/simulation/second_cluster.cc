@@ -4,13 +4,13 @@
 #include <functional>
 
 #include "draw.h"
-#include "meta/meta_service.h"
+#include "meta/server/meta_service.h"
 #include "workloads.h"
 
 namespace tidepool::simulation {
 namespace {
 
-// Passes the key of each Delete() to `on_delete` before it sends the request.
+// Passes the key of each deletion to `on_delete` before it sends the request.
 class ObservedSource final : public SourceStore {
  public:
   using Observer = std::function<void(const std::string&)>;
@@ -21,6 +21,10 @@ class ObservedSource final : public SourceStore {
   Task<Result<DeleteOutcome>> Delete(std::string key) override {
     on_delete_(key);
     return store_->Delete(std::move(key));
+  }
+  Task<DeleteResults> DeleteBlobs(std::vector<std::string> keys, uint64_t job_id) override {
+    std::ranges::for_each(keys, on_delete_);
+    return store_->DeleteBlobs(std::move(keys), job_id);
   }
   Task<Status> ReadScattered(BlobLocation blob, uint64_t offset,
                              std::vector<ReadDestination> destinations,

@@ -4,7 +4,7 @@
 #include <array>
 #include <string>
 
-#include "client/client_core.h"
+#include "client/api/client_core.h"
 #include "oracle.h"
 #include "program.h"
 

@@ -48,7 +48,7 @@ class ForwardingHandler(BaseHTTPRequestHandler):
         if self.command != "HEAD":
             self.wfile.write(body)
 
-    do_GET = do_HEAD = do_PUT = do_DELETE = forward_request  # noqa: N815
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward_request  # noqa: N815
 
 
 class ProxyServer(ThreadingHTTPServer):

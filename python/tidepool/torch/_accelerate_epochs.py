@@ -6,8 +6,8 @@ call is therefore the program's if another one, with the same value or 0, follow
 """
 
 from tidepool.errors import ConflictError
-from tidepool.torch._sampler import Sampler
-from tidepool.torch._schedule import Cursor
+from tidepool.loading._sampler import Sampler
+from tidepool.loading._schedule import Cursor
 
 
 class EpochRequests:

@@ -1,6 +1,6 @@
 """Refuses an unsupported PyTorch on import, before another module fails on a missing name."""
 
-MIN_TORCH_VERSION = (2, 13)  # The same as the extra `torch` in pyproject.toml.
+MIN_TORCH_VERSION = (2, 10)  # The same as the extra `torch` in pyproject.toml.
 _REQUIREMENT = "tidepool.torch requires PyTorch {}.{} or later".format(*MIN_TORCH_VERSION)
 _REMEDY = "run pip install 'torch>={}.{}'".format(*MIN_TORCH_VERSION)
 

@@ -20,8 +20,8 @@ from torch.futures import Future
 from tidepool._native import PendingRead
 from tidepool.client import ConfigPath, connect
 from tidepool.errors import ConflictError, InvalidArgumentError, MalformedDataError
-from tidepool.torch._checkpoint_conflicts import establish_baseline
-from tidepool.torch._checkpoint_format import ArrayLayout, get_array_layout, load_metadata
+from tidepool.torch._checkpoint.conflicts import establish_baseline
+from tidepool.torch._checkpoint.format import ArrayLayout, get_array_layout, load_metadata
 from tidepool.version import Version
 
 _MAX_PENDING_ITEM_COUNT = 256

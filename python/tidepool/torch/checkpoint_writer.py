@@ -3,15 +3,11 @@
 import contextlib
 import dataclasses
 import functools
-import io
 import os
 import pickle
 import threading
-from collections.abc import Buffer
 from typing import Any
 
-import numpy as np
-import torch
 from torch.distributed.checkpoint.filesystem import CURRENT_DCP_VERSION, DEFAULT_SUFFIX
 from torch.distributed.checkpoint.metadata import Metadata, MetadataIndex, StorageMeta
 from torch.distributed.checkpoint.planner import SavePlan, SavePlanner
@@ -20,13 +16,11 @@ from torch.distributed.checkpoint.storage import WriteResult
 from torch.futures import Future
 
 from tidepool import _native
-from tidepool._buffers import get_buffer, has_custom_dispatch, require_elements, wait_for_collective
 from tidepool._checkpoint_metadata import require_planned_items
 from tidepool.client import Client, ConfigPath, connect
-from tidepool.draft import Draft
 from tidepool.errors import ConflictError, InvalidArgumentError
 from tidepool.records import VersionInfo
-from tidepool.torch._checkpoint_calls import (
+from tidepool.torch._checkpoint.calls import (
     VERSION_ATTRIBUTE,
     OrderedWriter,
     SaveCall,
@@ -35,24 +29,22 @@ from tidepool.torch._checkpoint_calls import (
     take_current_call,
     wait_for_earlier_threads,
 )
-from tidepool.torch._checkpoint_conflicts import METADATA_KEY, ConflictCheck, record_latest_version
-from tidepool.torch._checkpoint_drafts import (
+from tidepool.torch._checkpoint.conflicts import METADATA_KEY, ConflictCheck, record_latest_version
+from tidepool.torch._checkpoint.drafts import (
     abort_on_failure,
     commit_draft,
     generate_draft_name,
     resolve_unconfirmed_commit,
 )
-from tidepool.torch._checkpoint_format import ArrayLayout, create_item_range
-from tidepool.torch._checkpoint_staging import stage_state_dict
+from tidepool.torch._checkpoint.items import write_items
+from tidepool.torch._checkpoint.staging import stage_state_dict
 
 _METADATA_WRITER = "metadata"
 # Its `WriteResult` carries a rank's `ConflictError`. No item has a negative offset.
 _CONFLICT_INDEX = MetadataIndex("conflict", [-1])
-_WRITE_BUFFER_SIZE = 1 << 20  # Each write to a draft is a round trip to the I/O thread.
-_ITEM_ALIGNMENT = 64  # An archive aligns its elements to this, relative to its own start.
 
 
-def _parse_dataset_name(path: str) -> str:
+def parse_dataset_name(path: str) -> str:
     parsed = _native.parse_dataset_path(path)
     if parsed.version or parsed.key:
         raise InvalidArgumentError(f"expected a dataset name without version or key, got {path!r}")
@@ -75,66 +67,6 @@ def _get_upload_client(shared_client: Client) -> Client:
     return _UploadClient(shared_client.config_path)
 
 
-class _ArchiveBuffer(io.BytesIO):
-    """Receives the archive of a contiguous tensor, and omits the elements to avoid their copy."""
-
-    def __init__(self, tensor: torch.Tensor) -> None:
-        super().__init__()
-        self.elements_offset: int | None = None
-        self._address = tensor.data_ptr()
-        self._byte_count = tensor.nbytes
-
-    def write(self, data: Buffer) -> int:
-        if (
-            memoryview(data).nbytes == self._byte_count
-            and np.frombuffer(data, np.uint8).ctypes.data == self._address
-        ):
-            self.elements_offset = self.tell()
-            return self._byte_count
-        return super().write(data)
-
-
-def _is_plain_array(tensor: torch.Tensor) -> bool:
-    """Return whether the dtype, shape and elements of `tensor` are its whole value."""
-    return tensor.layout == torch.strided and not (
-        has_custom_dispatch(tensor) or tensor.is_quantized or vars(tensor)
-    )
-
-
-def _serialize_item(data: torch.Tensor | io.BytesIO) -> tuple[list[Buffer], ArrayLayout | None]:
-    """Return the consecutive parts of an item, and its layout if it is a plain tensor."""
-    if isinstance(data, io.BytesIO):
-        return [data.getbuffer()], None
-    tensor = wait_for_collective(data).detach().cpu()
-    if is_plain := _is_plain_array(tensor):
-        require_elements(tensor)
-        tensor = tensor.resolve_conj().resolve_neg().contiguous()
-    if tensor.untyped_storage().nbytes() != tensor.nbytes:
-        tensor = tensor.clone()  # `torch.save` stores the whole storage of a view.
-    archive = _ArchiveBuffer(tensor) if is_plain else io.BytesIO()
-    torch.save(tensor, archive)
-    content = archive.getbuffer()
-    if not isinstance(archive, _ArchiveBuffer) or (offset := archive.elements_offset) is None:
-        return [content], None
-    layout = ArrayLayout(offset, tensor.dtype, tensor.shape)
-    return [content[:offset], get_buffer(tensor), content[offset:]], layout
-
-
-def _write_items(draft: Draft, key: str, plan: SavePlan, planner: SavePlanner) -> list[WriteResult]:
-    results = []
-    with draft.open(key) as file:
-        stream = io.BufferedWriter(file, _WRITE_BUFFER_SIZE)
-        for item in plan.items:
-            stream.write(bytes(-stream.tell() % _ITEM_ALIGNMENT))
-            offset = stream.tell()
-            parts, layout = _serialize_item(planner.resolve_data(item))
-            length = sum(map(stream.write, parts))
-            item_range = create_item_range(key, offset, length, layout)
-            results.append(WriteResult(item.index, length, item_range))
-        stream.flush()
-    return results
-
-
 class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
     """All ranks write to one draft of `dataset`, which the coordinator commits.
 
@@ -148,7 +80,7 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
         BlockingAsyncStager.__init__(self)
         self.published: VersionInfo | None = None  # Set on the coordinator by a save.
         self._client = _get_upload_client(connect(config))
-        self._dataset = _parse_dataset_name(dataset)
+        self._dataset = parse_dataset_name(dataset)
         self._draft_name = draft
         # By thread, since an application's own threads may share a writer.
         self._calls: dict[int, SaveCall] = {}
@@ -168,7 +100,7 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
     def create_call(self, checkpoint_id: Any, call_number: int, is_coordinator: bool) -> SaveCall:
         dataset = self._dataset
         if checkpoint_id:
-            dataset = self._dataset = _parse_dataset_name(str(checkpoint_id))
+            dataset = self._dataset = parse_dataset_name(str(checkpoint_id))
         identity = SaveIdentity(dataset, self._draft_name, call_number)
         return SaveCall(identity, ConflictCheck(self._client, dataset, is_coordinator))
 
@@ -180,7 +112,7 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
 
     def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:
         if checkpoint_id:
-            self._dataset = _parse_dataset_name(str(checkpoint_id))
+            self._dataset = parse_dataset_name(str(checkpoint_id))
 
     # The first call in a save's first collective.
     def storage_meta(self) -> StorageMeta:
@@ -233,7 +165,7 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
         try:
             draft = self._client.join_draft(draft_handle, _get_writer_name(rank))
             with abort_on_failure(draft), draft:
-                results = _write_items(draft, f"__{rank}_0{DEFAULT_SUFFIX}", plan, planner)
+                results = write_items(draft, f"__{rank}_0{DEFAULT_SUFFIX}", plan, planner)
         except ConflictError as error:
             # Another rank may have aborted the draft, and its error must be the save's only one.
             # Otherwise `finish` raises this.

@@ -27,7 +27,10 @@ ChunkTransfer::ChunkTransfer(TransferTable& table, ChunkPtr chunk)
   if (table.cache_ != nullptr) handle_ = table.cache_->Open(chunk_);
 }
 
-ChunkTransfer::~ChunkTransfer() { table_.transfers_.erase(chunk_->key); }
+ChunkTransfer::~ChunkTransfer() {
+  table_.transfers_.erase(chunk_->key);
+  if (table_.transfers_.empty()) table_.heap_buffers_.Clear();
+}
 
 BlockMask ChunkTransfer::GetAvailableBlocks(const SectorRange& needed) const {
   BlockMask blocks = handle_ ? handle_->GetPresentBlocks() : 0;
@@ -69,8 +72,10 @@ SectorRange ChunkTransfer::SelectSectors(BlockMask blocks, const SectorRange& ne
 }
 
 Buffer ChunkTransfer::AllocateBlocks(BlockRange blocks) const {
-  const Buffer bytes = handle_ ? handle_->TryAllocate(blocks) : Buffer();
-  return bytes.empty() ? Buffer::Allocate(chunk_->GetByteCount(blocks)) : bytes;
+  if (Buffer bytes = handle_ ? handle_->TryAllocate(blocks) : Buffer(); !bytes.empty())
+    return bytes;
+  const size_t size = chunk_->GetByteCount(blocks);
+  return size > kChunkSize / 2 ? table_.heap_buffers_.Allocate(size) : Buffer::Allocate(size);
 }
 
 void ChunkTransfer::AddRun(BlockRun run, const std::string& server_name) {
@@ -113,9 +118,19 @@ TransferPtr TransferTable::OpenTransfer(ChunkPtr chunk, BlockMask blocks) {
   return {transfer.get(), std::move(release_blocks)};
 }
 
-void TransferTable::TrackOrigin(const ChunkKey& key, BlockMask blocks) {
+bool TransferTable::HasRequest(const ChunkKey& key, BlockMask blocks) const {
+  const auto entry = transfers_.find(key);
+  const TransferPtr transfer = entry == transfers_.end() ? nullptr : entry->second.lock();
+  for (; transfer && blocks != 0; blocks &= blocks - 1) {
+    if (transfer->request_counts_.at(std::countr_zero(blocks)) > 0) return true;
+  }
+  return false;
+}
+
+void TransferTable::TrackOrigin(const ChunkKey& key, BlockMask blocks, Tier tier) {
   if (origins_.size() >= kMaxOriginCount) origins_.clear();
-  origins_[key].blocks |= blocks;
+  BlockOrigin& origin = origins_[key];
+  origin = {origin.blocks | blocks, std::max(origin.tier, tier)};
 }
 
 BlockOrigin TransferTable::TakeOrigin(const ChunkKey& key, BlockMask blocks) {

@@ -7,6 +7,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/buffer_pool.h"
 #include "base/sync.h"
 #include "cache/chunk_handle.h"
 #include "read/tier.h"
@@ -52,6 +53,10 @@ class ChunkTransfer {
   // Whether the cache retains any block of such a read.
   [[nodiscard]] bool is_retained() const { return is_retained_; }
 
+  // Records that a child in a relay tree has requested blocks.
+  void RecordTreeChild() { has_tree_child_ = true; }
+  [[nodiscard]] bool has_tree_child() const { return has_tree_child_; }
+
   [[nodiscard]] bool HasUncachedBlocks() const {
     return std::ranges::any_of(runs_, &BlockRun::is_uncached);
   }
@@ -84,6 +89,7 @@ class ChunkTransfer {
   std::string server_name_;
   BlockMask fetched_blocks_ = 0;
   bool is_retained_ = false;
+  bool has_tree_child_ = false;
   bool accepts_flash_ = true;
   bool accepts_shared_memory_;
   std::vector<UpstreamFetch*> fetches_;
@@ -106,8 +112,11 @@ class TransferTable {
   // or a backlog of small reads would hold the bytes of every finished read of the same chunks.
   TransferPtr OpenTransfer(ChunkPtr chunk, BlockMask blocks);
 
+  // Returns whether a request needs any of `blocks`.
+  [[nodiscard]] bool HasRequest(const ChunkKey& key, BlockMask blocks) const;
+
   // Called before `blocks` are loaded ahead of their read, which counts for the tier of the load.
-  void TrackOrigin(const ChunkKey& key, BlockMask blocks);
+  void TrackOrigin(const ChunkKey& key, BlockMask blocks, Tier tier = Tier::kMemory);
   // Returns and forgets the tracked ones among `blocks`.
   BlockOrigin TakeOrigin(const ChunkKey& key, BlockMask blocks);
 
@@ -119,6 +128,7 @@ class TransferTable {
 
   ChunkCache* cache_;
   bool accepts_shared_memory_ = false;
+  BufferPool heap_buffers_;  // Empty while there is no transfer.
   std::unordered_map<ChunkKey, std::weak_ptr<ChunkTransfer>> transfers_;
   std::unordered_map<ChunkKey, BlockOrigin> origins_;
 };

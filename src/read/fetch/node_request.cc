@@ -22,7 +22,10 @@ NodeRequest::NodeRequest(const FetchDependencies& dependencies, const Chunk& chu
       call_(dependencies.rpc.StartCall(hop.address, kFetchMethod, {Serialize(request)},
                                        {.allocate_payload = std::move(allocate_payload)})),
       start_time_(dependencies.clock.Now()),
-      activity_time_(start_time_),
+      // An owner detects its slow uplink only from requests that wait for a hedge delay themselves.
+      activity_time_(hop.kind == HopKind::kHostNode
+                         ? dependencies.stalls.batch_failures().GetWaitStartTime(hop.address)
+                         : start_time_),
       activity_bytes_(dependencies.rpc.GetProgress(hop.address).received_bytes),
       progress_bytes_(activity_bytes_) {}
 
@@ -43,6 +46,11 @@ Task<Result<std::optional<NodeReply>>> NodeRequest::ReceiveReply() {
 
 void NodeRequest::RaiseToDemand(TimePoint deadline) {
   call_.SendUpdate(SerializeDeadline(deadline, dependencies_.clock.Now()));
+}
+
+void NodeRequest::SendTimeoutNotice() {
+  if (std::exchange(has_sent_timeout_notice_, true)) return;
+  call_.SendUpdate(Buffer::Copy(AsBytes(kTimeoutNotice)));
 }
 
 // The error is kMalformedData because kChecksumMismatch means that the source's copy is corrupt.

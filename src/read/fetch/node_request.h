@@ -29,6 +29,8 @@ class NodeRequest {
   // Returns the next reply, or nothing after the last.
   Task<Result<std::optional<NodeReply>>> ReceiveReply();
   void RaiseToDemand(TimePoint deadline);
+  // Sends kTimeoutNotice, at most once.
+  void SendTimeoutNotice();
 
   // Accounts for the bytes that the connection has received, since this request's blocks may be
   // queued behind those of other requests. Call it before the two getters.
@@ -57,6 +59,7 @@ class NodeRequest {
   ClientCall call_;
   bool is_server_waiting_ = false;
   bool is_degraded_ = false;
+  bool has_sent_timeout_notice_ = false;
   TimePoint start_time_;
   TimePoint activity_time_;
   TimePoint progress_time_ = kNever;

@@ -14,7 +14,6 @@ class ReceiveBuffer {
 
   // Never returns the same memory twice.
   Buffer TakeBlocks(BlockRange blocks) {
-    if (transfer_->cache_handle() == nullptr) return transfer_->AllocateBlocks(blocks);
     if (blocks.begin != unused_blocks_.begin || blocks.end > unused_blocks_.end) {
       unused_blocks_ =
           GetFirstRun((requested_blocks_ | ToBlockMask(blocks)) & ~ToBlockMask({0, blocks.begin}));

@@ -40,12 +40,12 @@ Status AddVerifiedBlocks(ChunkTransfer& transfer, BlockRange blocks, const Buffe
 }  // namespace
 
 Task<Status> SourceReader::ReadBlocks(ChunkTransfer& transfer, BlockMask blocks,
-                                      SectorRange sectors, Urgency urgency, Demand& demanded,
-                                      const TimePoint*& silence_start) {
+                                      SectorRange sectors, SchedulingParameters scheduling,
+                                      Demand& demanded, const TimePoint*& silence_start) {
   const auto tracked_read =
       activity_ != nullptr ? activity_->TrackSourceRead(clock_.Now()) : nullptr;
   const FairQueue::Permit permit =
-      co_await window_.Acquire(urgency, CountMaskBytes(blocks), &demanded);
+      co_await window_.Acquire(scheduling, CountMaskBytes(blocks), &demanded);
   blocks &= ~transfer.GetAvailableBlocks(sectors);
   if (blocks == 0) co_return Status{};
 
@@ -53,7 +53,7 @@ Task<Status> SourceReader::ReadBlocks(ChunkTransfer& transfer, BlockMask blocks,
   PendingRange range{.transfer = transfer,
                      .blocks = span,
                      .sectors = sectors,
-                     .urgency = urgency,
+                     .scheduling = scheduling,
                      .demanded = demanded,
                      .silence_start = silence_start};
   const boost::scope::defer_guard on_exit([&] { silence_start = nullptr; });
@@ -76,7 +76,7 @@ bool SourceReader::TryStartProbe() {
 
 Task<> SourceReader::StartPendingRequests() {
   // The other chunks of a stripe arrive within this turn of the event loop.
-  if (!pending_ranges_.empty() && pending_ranges_.front().urgency.batch_id != 0) {
+  if (!pending_ranges_.empty() && pending_ranges_.front().scheduling.batch_id != 0) {
     co_await clock_.Sleep(0s);
   }
   const auto get_order = [](const PendingRange& range) {
@@ -93,7 +93,7 @@ void SourceReader::StartRequest() {
   const BlobLocation& blob = first.transfer.chunk().blob;
   const auto request = std::make_shared<Request>();
   std::vector<ReadDestination> destinations;
-  Urgency urgency = first.urgency;
+  SchedulingParameters scheduling = first.scheduling;
   uint64_t end_offset = first.GetOffset();
   // The request ends with the last range that is worth its gaps.
   const PendingRange* last = &first;
@@ -115,8 +115,8 @@ void SourceReader::StartRequest() {
     range.request = request;
     range.silence_start = &request->silence_start;
     request->demanded.Advance(range.demanded.deadline());
-    urgency.priority = std::min(urgency.priority, range.urgency.priority);
-    urgency.needed_at = std::min(urgency.needed_at, range.urgency.needed_at);
+    scheduling.priority = std::min(scheduling.priority, range.scheduling.priority);
+    scheduling.needed_at = std::min(scheduling.needed_at, range.scheduling.needed_at);
     for (const uint64_t size : {range.GetOffset() - end_offset, uint64_t{range.GetSize()}}) {
       if (size == 0) continue;
       destinations.push_back(
@@ -124,9 +124,9 @@ void SourceReader::StartRequest() {
       end_offset += size;
     }
   } while (&request->ranges.back() != last);
-  urgency.batch_id = 0;
+  scheduling.batch_id = 0;
   request->task.Spawn(
-      RunRequest(*request, blob, first.GetOffset(), std::move(destinations), urgency));
+      RunRequest(*request, blob, first.GetOffset(), std::move(destinations), scheduling));
 }
 
 Buffer SourceReader::Request::GetBuffer(uint64_t offset, size_t size) {
@@ -143,16 +143,19 @@ Buffer SourceReader::Request::GetBuffer(uint64_t offset, size_t size) {
 }
 
 Task<> SourceReader::RunRequest(Request& request, BlobLocation blob, uint64_t offset,
-                                std::vector<ReadDestination> destinations, Urgency urgency) {
+                                std::vector<ReadDestination> destinations,
+                                SchedulingParameters scheduling) {
   const auto add_received_blocks = [&](size_t received_size) {
     for (PendingRange& range : request.ranges) AddReceivedBlocks(range, offset + received_size);
   };
-  const Status status =
-      co_await store_.ReadScattered(std::move(blob), offset, std::move(destinations),
-                                    {.urgency = urgency,
-                                     .demanded = &request.demanded,
-                                     .on_progress = add_received_blocks,
-                                     .silence_start = &request.silence_start});
+  Task<Status> read = IsInSnapshot(blob) ? snapshot_source_(blob, offset, std::move(destinations),
+                                                            add_received_blocks)
+                                         : hedger_.Read(blob, offset, std::move(destinations),
+                                                        {.scheduling = scheduling,
+                                                         .demanded = &request.demanded,
+                                                         .on_progress = add_received_blocks,
+                                                         .silence_start = &request.silence_start});
+  const Status status = co_await read;
   for (PendingRange& range : request.ranges) {
     if (range.finished.is_set()) continue;
     range.status = status;
@@ -171,9 +174,10 @@ void SourceReader::AddReceivedBlocks(PendingRange& range, uint64_t end_offset) {
   if (received.empty() || (!is_complete && received.size() < kMaxReplyBlocks / 2)) return;
   range.next_block = received.end;
   last_block_time_ = clock_.Now();
-  stats_.source_received_bytes.Add(
-      std::min({received.end * kBlockSize, chunk.length, range.sectors.end}) -
-      std::max(received.byte_offset(), range.sectors.begin));
+  if (!IsInSnapshot(chunk.blob))
+    stats_.source_received_bytes.Add(
+        std::min({received.end * kBlockSize, chunk.length, range.sectors.end}) -
+        std::max(received.byte_offset(), range.sectors.begin));
   const Buffer suffix = range.bytes.Slice(received.byte_offset() - range.blocks.byte_offset());
   if (Status status = AddVerifiedBlocks(range.transfer, received, suffix, range.sectors); !status) {
     stats_.checksum_failures.Add();

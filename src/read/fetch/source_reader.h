@@ -6,7 +6,9 @@
 #include "base/task_group.h"
 #include "read/activity.h"
 #include "read/fetch/chunk_transfer.h"
+#include "read/fetch/source_hedger.h"
 #include "read/read_stats.h"
+#include "read/snapshot_source.h"
 #include "source/fair_queue.h"
 #include "source/source_store.h"
 
@@ -24,17 +26,25 @@ class SourceReader {
  public:
   // `activity` is optional.
   SourceReader(Clock& clock, SourceStore& store, FairQueue& window, ReadStats& stats,
-               ActivityRecorder* activity)
-      : clock_(clock), store_(store), window_(window), stats_(stats), activity_(activity) {}
+               ActivityRecorder* activity, double hedge_budget)
+      : clock_(clock),
+        store_(store),
+        hedger_(clock, store, hedge_budget),
+        window_(window),
+        stats_(stats),
+        activity_(activity) {}
 
   // Adds `blocks` to `transfer` as they arrive and pass verification. It waits for as long as the
   // source is saturated or unreachable. Setting `demanded` raises the read to Priority::kDemand.
   // While a request exists, `silence_start` points to its SourceReadOptions::silence_start.
   Task<Status> ReadBlocks(ChunkTransfer& transfer, BlockMask blocks, SectorRange sectors,
-                          Urgency urgency, Demand& demanded, const TimePoint*& silence_start);
+                          SchedulingParameters scheduling, Demand& demanded,
+                          const TimePoint*& silence_start);
+
+  void set_snapshot_source(SnapshotSource source) { snapshot_source_ = std::move(source); }
 
   [[nodiscard]] TimePoint GetLastResponseTime(const Chunk& chunk) const {
-    return store_.GetLastResponseTime(chunk.blob);
+    return IsInSnapshot(chunk.blob) ? clock_.Now() : store_.GetLastResponseTime(chunk.blob);
   }
   [[nodiscard]] bool IsDegraded(const Chunk& chunk) const { return store_.IsDegraded(chunk.blob); }
   [[nodiscard]] bool IsLinkCongested(const Chunk& chunk) const {
@@ -63,14 +73,15 @@ class SourceReader {
     }
     // Ranges can share a request if they belong to one job, and to one stripe or chunk.
     [[nodiscard]] std::pair<uint64_t, uint64_t> GetBatch() const {
-      return {urgency.job_id, urgency.batch_id != 0 ? urgency.batch_id : transfer.chunk().key.low};
+      return {scheduling.job_id,
+              scheduling.batch_id != 0 ? scheduling.batch_id : transfer.chunk().key.low};
     }
 
     ChunkTransfer& transfer;
     BlockRange blocks;
     SectorRange sectors;
     Buffer bytes;  // Empty until they start to arrive.
-    Urgency urgency;
+    SchedulingParameters scheduling;
     Demand& demanded;
     const TimePoint*& silence_start;
     uint32_t next_block = blocks.begin;
@@ -89,18 +100,24 @@ class SourceReader {
     TaskGroup task;
   };
 
+  [[nodiscard]] bool IsInSnapshot(const BlobLocation& blob) const {
+    return blob.store == kSnapshotStore && snapshot_source_;
+  }
+
   Task<> StartPendingRequests();
 
   // Moves the first of `pending_ranges_` and its adjacent successors into a new request.
   void StartRequest();
   Task<> RunRequest(Request& request, BlobLocation blob, uint64_t offset,
-                    std::vector<ReadDestination> destinations, Urgency urgency);
+                    std::vector<ReadDestination> destinations, SchedulingParameters scheduling);
 
   // Adds the blocks of `range` that end by `end_offset` of the blob to its transfer.
   void AddReceivedBlocks(PendingRange& range, uint64_t end_offset);
 
   Clock& clock_;
   SourceStore& store_;
+  SourceHedger hedger_;
+  SnapshotSource snapshot_source_;
   FairQueue& window_;
   ReadStats& stats_;
   ActivityRecorder* activity_;

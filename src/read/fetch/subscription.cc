@@ -9,15 +9,16 @@
 namespace tidepool {
 
 Subscription::Subscription(const FetchDependencies& dependencies, const ChunkPtr& chunk,
-                           BlockMask blocks, int level, Urgency urgency, SectorRange sectors)
+                           BlockMask blocks, int level, SchedulingParameters scheduling,
+                           SectorRange sectors)
     : dependencies_(dependencies),
       transfer_(dependencies.transfers.OpenTransfer(chunk, blocks)),
       blocks_(blocks),
       sectors_(sectors),
       initial_blocks_(transfer_->GetAvailableBlocks(sectors)),
       level_(level),
-      urgency_(urgency) {
-  urgency_.batch_id = dependencies.routing.router().GetBatchId(*chunk);
+      scheduling_(scheduling) {
+  scheduling_.batch_id = dependencies.routing.router().GetBatchId(*chunk);
 }
 
 Result<BlockMask> Subscription::StartMissingFetches() {
@@ -33,8 +34,8 @@ Result<BlockMask> Subscription::StartMissingFetches() {
   for (const auto& fetch : fetches_) uncovered &= ~fetch->blocks();
   for (UpstreamFetch* fetch : transfer_->fetches()) {
     if ((fetch->blocks() & uncovered) == 0 || !CanJoin(*fetch, level_)) continue;
-    if (urgency_.priority == Priority::kDemand) {
-      fetch->RaiseToDemand(urgency_.GetDeadline(dependencies_.clock.Now()));
+    if (scheduling_.priority == Priority::kDemand) {
+      fetch->RaiseToDemand(scheduling_.GetDeadline(dependencies_.clock.Now()));
     }
     uncovered &= ~fetch->blocks();
     fetches_.push_back(fetch->shared_from_this());
@@ -44,7 +45,7 @@ Result<BlockMask> Subscription::StartMissingFetches() {
   for (BlockMask blocks : {uncovered & flash_blocks, uncovered & ~flash_blocks}) {
     while (blocks != 0) {
       fetches_.push_back(std::make_shared<UpstreamFetch>(
-          dependencies_, transfer_, PopFirstRun(blocks), sectors_, level_, urgency_));
+          dependencies_, transfer_, PopFirstRun(blocks), sectors_, level_, scheduling_));
     }
   }
   return missing;
@@ -60,9 +61,13 @@ Task<Status> Subscription::WaitForBlocks() {
 }
 
 void Subscription::RaiseToDemand(TimePoint deadline) {
-  urgency_.RaiseToDemand(deadline);
+  scheduling_.RaiseToDemand(deadline);
   demanded_.Advance(deadline);
   for (const auto& fetch : fetches_) fetch->RaiseToDemand(deadline);
+}
+
+void Subscription::ShortenTimeouts() {
+  for (const auto& fetch : fetches_) fetch->ShortenTimeout();
 }
 
 BlockMask Subscription::GetMissingBlocks() const {

@@ -6,7 +6,7 @@
 
 #include "read/fetch/chunk_transfer.h"
 #include "read/fetch/fetch_dependencies.h"
-#include "source/urgency.h"
+#include "source/scheduling_parameters.h"
 
 namespace tidepool {
 
@@ -17,18 +17,20 @@ class Subscription {
   // Waits only for fetches below `level`. Nothing is fetched before the first
   // StartMissingFetches().
   Subscription(const FetchDependencies& dependencies, const ChunkPtr& chunk, BlockMask blocks,
-               int level, Urgency urgency, SectorRange sectors = {});
+               int level, SchedulingParameters scheduling, SectorRange sectors = {});
 
   // Ensures that every missing block is being fetched, and returns the missing blocks. Call it
   // again after each notification of the transfer.
   Result<BlockMask> StartMissingFetches();
   Task<Status> WaitForBlocks();
   void RaiseToDemand(TimePoint deadline);
+  // Calls UpstreamFetch::ShortenTimeout for the fetches that it is waiting for.
+  void ShortenTimeouts();
 
   [[nodiscard]] const TransferPtr& transfer() const { return transfer_; }
   [[nodiscard]] const Chunk& chunk() const { return transfer_->chunk(); }
   [[nodiscard]] BlockMask blocks() const { return blocks_; }
-  [[nodiscard]] const Urgency& urgency() const { return urgency_; }
+  [[nodiscard]] const SchedulingParameters& scheduling() const { return scheduling_; }
   Demand& demanded() { return demanded_; }
 
   [[nodiscard]] BlockMask GetMissingBlocks() const;
@@ -54,7 +56,7 @@ class Subscription {
   SectorRange sectors_;  // The part of `blocks_` that it needs.
   BlockMask initial_blocks_;
   int level_;
-  Urgency urgency_;
+  SchedulingParameters scheduling_;
   Demand demanded_;
   std::vector<std::shared_ptr<UpstreamFetch>> fetches_;
 };

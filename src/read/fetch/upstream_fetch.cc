@@ -25,6 +25,8 @@ constexpr Duration kCacheRetryInterval = 2s;
 // How long a fetch waits for a degraded node. In a restore, every link is busy.
 constexpr Duration kDegradedNodeTimeout = 200ms;
 constexpr Duration kDegradedNodeRestoreTimeout = 1600ms;
+// Longer than a usual source read, whose records would displace other delays.
+constexpr Duration kMinCompleteHopWait = 100ms;
 
 // Converts the tier that a server reports to the tier as seen from this host.
 Tier GetObservedTier(HopKind kind, Tier reported) {
@@ -43,12 +45,12 @@ bool IsSourceError(const Error& error) {
 
 UpstreamFetch::UpstreamFetch(const FetchDependencies& dependencies, TransferPtr transfer,
                              BlockRange blocks, const SectorRange& needed, int max_level,
-                             Urgency urgency)
+                             SchedulingParameters scheduling)
     : dependencies_(dependencies),
       transfer_(std::move(transfer)),
       blocks_(ToBlockMask(blocks)),
       sectors_(transfer_->SelectSectors(blocks_, needed)),
-      urgency_(urgency),
+      scheduling_(scheduling),
       route_(dependencies.routing, transfer_->chunk(), blocks_, max_level),
       monitor_(dependencies.stalls, IsOnFlash() ? 0 : CountMaskBytes(blocks_)) {
   transfer_->fetches().push_back(this);
@@ -59,6 +61,29 @@ UpstreamFetch::UpstreamFetch(const FetchDependencies& dependencies, TransferPtr 
   }
   StartNextAttempt();
   tasks_.Spawn(MonitorProgress());
+}
+
+UpstreamFetch::~UpstreamFetch() {
+  if (!is_finished_) RecordHopWait();
+  std::erase(transfer_->fetches(), this);
+}
+
+// A read that times out has no reply that names its tier, so each hop records the next one. An
+// owner's fetch continues after that timeout, so long complete fetches are recorded too.
+void UpstreamFetch::RecordHopWait() {
+  if (scheduling_.priority != Priority::kDemand) return;
+  const bool is_complete = GetMissingBlocks() == 0;
+  const Duration min_duration = is_complete ? kMinCompleteHopWait : kMinRecordedDelay;
+  if (is_reading_flash_ || is_reading_source()) {
+    monitor_.RecordHopWait(is_reading_flash_ ? Tier::kFlash : Tier::kSource, {}, min_duration);
+    return;
+  }
+  if (attempts_.empty()) return;
+  const Hop& hop = attempts_.back().hop;
+  const Tier tier = GetObservedTier(hop.kind, Tier::kMemory);
+  if (tier == Tier::kRegional || (tier == Tier::kPeer && !is_complete)) {
+    monitor_.RecordHopWait(tier, hop.node_name, min_duration);
+  }
 }
 
 int UpstreamFetch::GetLevel() const {
@@ -99,15 +124,20 @@ bool UpstreamFetch::IsDegraded() const {
 }
 
 void UpstreamFetch::RaiseToDemand(TimePoint deadline) {
-  if (urgency_.priority == Priority::kDemand &&
-      urgency_.needed_at < deadline + kMinDeadlineAdvance) {
+  if (scheduling_.priority == Priority::kDemand &&
+      scheduling_.needed_at < deadline + kMinDeadlineAdvance) {
     return;
   }
-  urgency_.RaiseToDemand(deadline);
+  scheduling_.RaiseToDemand(deadline);
   demanded_.Advance(deadline);
   for (Attempt& attempt : attempts_) {
     if (attempt.request) attempt.request->RaiseToDemand(deadline);
   }
+}
+
+void UpstreamFetch::ShortenTimeout() {
+  monitor_.RecordTimeoutNotice();
+  attempts_changed_.NotifyAll();
 }
 
 BlockMask UpstreamFetch::GetMissingBlocks() const {
@@ -142,6 +172,10 @@ void UpstreamFetch::StartNodeAttempt(Hop hop, bool is_retry) {
   Attempt& attempt = attempts_.emplace_back(std::move(hop), dependencies_.clock.Now(), is_retry);
   attempt.latency_class = dependencies_.stalls.ClassifyHop(attempt.hop);
   monitor_.RecordQueueStart(attempt.hop, attempt.start_time);
+  if (attempts_.size() == 1) {
+    monitor_.InheritWait(
+        dependencies_.stalls.batch_failures().GetWaitStartTime(attempt.hop.address));
+  }
   SendRequest(attempt);
   tasks_.Spawn(RunNodeAttempt(attempt));
   attempts_changed_.NotifyAll();
@@ -152,6 +186,7 @@ void UpstreamFetch::StartSourceAttempt() {
 }
 
 void UpstreamFetch::Finish(Status status) {
+  RecordHopWait();
   tasks_.CancelAll();
   source_attempt_.CancelAll();
   monitor_.RecordFetchEnd();
@@ -180,7 +215,7 @@ void UpstreamFetch::InformUnreachedOwner(const Hop& hop) {
     return;
   }
   wire::FetchRequestT request = MakeFetchRequest(
-      transfer_->chunk(), blocks_, {.priority = Priority::kPrefetch, .job_id = urgency_.job_id},
+      transfer_->chunk(), blocks_, {.priority = Priority::kPrefetch, .job_id = scheduling_.job_id},
       dependencies_.clock.Now());
   request.mode = wire::FetchMode::Warm;
   request.level = kOwnerLevel;
@@ -203,13 +238,15 @@ Task<> UpstreamFetch::ReadFlash() {
 }
 
 Task<Status> UpstreamFetch::ReadSourceBlocks(BlockMask blocks) {
-  return dependencies_.source.ReadBlocks(*transfer_, blocks, sectors_, urgency_, demanded_,
+  return dependencies_.source.ReadBlocks(*transfer_, blocks, sectors_, scheduling_, demanded_,
                                          source_silence_start_);
 }
 
 Task<Status> UpstreamFetch::ReadFirstMissingBlock() {
   const uint32_t block = GetFirstRun(GetMissingBlocks()).begin;
-  return ReadSourceBlocks(ToBlockMask({block, block + 1}));
+  const BlockMask mask = ToBlockMask({block, block + 1});
+  probed_blocks_ |= mask;
+  return ReadSourceBlocks(mask);
 }
 
 Task<> UpstreamFetch::ReadSource() {
@@ -271,7 +308,7 @@ void UpstreamFetch::SendRequest(Attempt& attempt) {
   const Hop& hop = attempt.hop;
   const Chunk& chunk = transfer_->chunk();
   wire::FetchRequestT request =
-      MakeFetchRequest(chunk, GetMissingBlocks(), urgency_, attempt.start_time);
+      MakeFetchRequest(chunk, GetMissingBlocks(), scheduling_, attempt.start_time);
   request.chunk->sectors = EncodeSectors(sectors_);
   route_.PrepareRequest(hop, request);
   // A tree has its own rule for a slow edge, and a root that is declined costs a second copy.
@@ -332,6 +369,7 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
       monitor_.RecordQueueStart(hop, request.GetStallStartTime());
     }
     if (fields.block_count > 0) {
+      HandleReturnedProbes(ToBlockMask(GetReplyBlocks(fields)));
       dependencies_.stalls.RecordReceivedBytes(
           transfer_->chunk().GetByteCount(GetReplyBlocks(fields)));
       const Tier tier = GetObservedTier(hop.kind, static_cast<Tier>(fields.tier));
@@ -350,9 +388,18 @@ Task<Status> UpstreamFetch::ReceiveReplies(Attempt& attempt, NodeRequest& reques
 Task<> UpstreamFetch::RetrySlowNode(Hop hop) {
   do {
     co_await dependencies_.clock.Sleep(dependencies_.stalls.GetNextTierTimeout());
-  } while (dependencies_.clock.Now() < urgency_.needed_at);
+  } while (dependencies_.clock.Now() < scheduling_.needed_at);
   if (dependencies_.stalls.health().IsSuspected(hop.address)) co_return;
   StartNodeAttempt(std::move(hop), /*is_retry=*/true);
+}
+
+// If the chunk's owner is below this host in the tree, this fetch's probes return to it through its
+// upstream. That upstream's progress is then this fetch's own, and must not cancel the source read.
+void UpstreamFetch::HandleReturnedProbes(BlockMask received_blocks) {
+  const BlockMask own_blocks = probed_blocks_ & ~GetMissingBlocks();
+  if (!transfer_->has_tree_child() || (received_blocks & ~own_blocks) != 0) return;
+  has_timed_out_ = false;
+  StartSourceAttempt();
 }
 
 void UpstreamFetch::HandleProgress() {
@@ -392,12 +439,13 @@ TimePoint UpstreamFetch::CheckCacheAttempts() {
   }
   const StallDecision decision = monitor_.GetNextAction(attempts_.back().hop, progress);
   if (decision.check_time) {
-    return std::min(*decision.check_time, CheckDegradedNode(dependencies_.clock.Now()));
+    const TimePoint now = dependencies_.clock.Now();
+    return std::min({*decision.check_time, CheckTimeoutNotice(now), CheckDegradedNode(now)});
   }
 
   attempts_.back().is_stalled |= decision.is_stalled;
   has_timed_out_ = decision.has_timed_out;
-  if (has_timed_out_) {
+  if (decision.has_timed_out) {
     StartSourceAttempt();
   } else {
     StartNextAttempt();
@@ -405,11 +453,22 @@ TimePoint UpstreamFetch::CheckCacheAttempts() {
   return dependencies_.clock.Now();
 }
 
+TimePoint UpstreamFetch::CheckTimeoutNotice(TimePoint now) {
+  // The notice also raises the request to a demand read that is due now.
+  if (scheduling_.priority != Priority::kDemand || scheduling_.IsEarly(now)) return kNoDeadline;
+  const TimePoint notice_time = monitor_.GetTimeoutNoticeTime(progress_time_);
+  if (now < notice_time) return notice_time;
+  for (Attempt& attempt : attempts_) {
+    if (attempt.request) attempt.request->SendTimeoutNotice();
+  }
+  return kNoDeadline;
+}
+
 // A degraded node reports progress however slow it is, so no timeout passes it. The host's own node
 // has the same link as its clients, and a restore's relays have their own rule for a slow edge.
 TimePoint UpstreamFetch::CheckDegradedNode(TimePoint now) {
   Attempt& attempt = attempts_.back();
-  if (!attempt.request || !attempt.request->is_degraded() || urgency_.IsEarly(now) ||
+  if (!attempt.request || !attempt.request->is_degraded() || scheduling_.IsEarly(now) ||
       attempt.hop.kind == HopKind::kHostNode ||
       (IsRestore() && attempt.hop.kind != HopKind::kRegional)) {
     return kNoDeadline;

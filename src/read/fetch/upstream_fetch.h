@@ -20,9 +20,9 @@ class UpstreamFetch : public std::enable_shared_from_this<UpstreamFetch> {
  public:
   // Uses only hops below `max_level`, or flash if it holds all of `blocks`.
   UpstreamFetch(const FetchDependencies& dependencies, TransferPtr transfer, BlockRange blocks,
-                const SectorRange& needed, int max_level, Urgency urgency);
+                const SectorRange& needed, int max_level, SchedulingParameters scheduling);
   UpstreamFetch(UpstreamFetch&&) = delete;
-  ~UpstreamFetch() { std::erase(transfer_->fetches(), this); }
+  ~UpstreamFetch();
 
   [[nodiscard]] BlockMask blocks() const { return blocks_; }
   [[nodiscard]] const SectorRange& sectors() const { return sectors_; }
@@ -37,6 +37,8 @@ class UpstreamFetch : public std::enable_shared_from_this<UpstreamFetch> {
   // Returns whether the latest attempt has a slow link, or gets errors from the source.
   [[nodiscard]] bool IsDegraded() const;
   void RaiseToDemand(TimePoint deadline);
+  // Handles a waiter's kTimeoutNotice, so that this fetch and its upstreams time out first.
+  void ShortenTimeout();
 
  private:
   struct Attempt {
@@ -63,6 +65,7 @@ class UpstreamFetch : public std::enable_shared_from_this<UpstreamFetch> {
   void StartNodeAttempt(Hop hop, bool is_retry = false);
   void StartSourceAttempt();
   void Finish(Status status);
+  void RecordHopWait();
   void InformUnreachedOwner(const Hop& hop);
 
   Task<> ReadFlash();
@@ -75,6 +78,7 @@ class UpstreamFetch : public std::enable_shared_from_this<UpstreamFetch> {
   Task<> RunNodeAttempt(Attempt& attempt);
   Task<Status> ReceiveReplies(Attempt& attempt, NodeRequest& request);
   Task<> RetrySlowNode(Hop hop);
+  void HandleReturnedProbes(BlockMask received_blocks);
   void HandleProgress();
 
   void SampleProgress();
@@ -83,12 +87,14 @@ class UpstreamFetch : public std::enable_shared_from_this<UpstreamFetch> {
   TimePoint CheckCacheAttempts();
   TimePoint CheckDegradedNode(TimePoint now);
   TimePoint CheckSourceAttempt(TimePoint now);
+  // Sends kTimeoutNotice to the running attempts if it is due, and returns when to check again.
+  TimePoint CheckTimeoutNotice(TimePoint now);
 
   const FetchDependencies& dependencies_;
   TransferPtr transfer_;
   BlockMask blocks_;
   SectorRange sectors_;
-  Urgency urgency_;
+  SchedulingParameters scheduling_;
   Demand demanded_;
 
   FetchRoute route_;
@@ -99,6 +105,7 @@ class UpstreamFetch : public std::enable_shared_from_this<UpstreamFetch> {
   const TimePoint* source_silence_start_ = nullptr;
   bool has_timed_out_ = false;  // The source attempt runs only for lack of progress.
   bool is_probing_source_ = false;
+  BlockMask probed_blocks_ = 0;
   bool is_reading_flash_ = false;
   bool is_finished_ = false;
   Status status_;

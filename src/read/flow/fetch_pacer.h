@@ -22,8 +22,8 @@ class FetchPacer {
   explicit FetchPacer(Clock& clock) : clock_(clock), starts_(clock, 0) {}
 
   void SetBufferUsage(uint64_t allowance, uint64_t used_bytes);
-  Task<FairQueue::Permit> AcquirePermit(Urgency urgency, uint64_t byte_count) {
-    return starts_.Acquire(urgency, byte_count);
+  Task<FairQueue::Permit> AcquirePermit(SchedulingParameters scheduling, uint64_t byte_count) {
+    return starts_.Acquire(scheduling, byte_count);
   }
   // Returns the longest time for which a fetch holds its permit.
   [[nodiscard]] Duration GetPermitDuration() const;

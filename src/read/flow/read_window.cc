@@ -24,24 +24,25 @@ ReadWindow::ReadWindow(Clock& clock, uint64_t max_job_size, uint64_t total_size)
       total_(clock, total_size, FairQueue::Sharing::kReserveShares),
       hits_(clock, min_job_size_ / 2, FairQueue::Sharing::kReserveShares) {}
 
-Task<ReadWindow::Slot> ReadWindow::AcquireSlot(Urgency urgency, uint64_t byte_count,
+Task<ReadWindow::Slot> ReadWindow::AcquireSlot(SchedulingParameters scheduling, uint64_t byte_count,
                                                Demand& demanded, const HitCheck& hit_check) {
   byte_count = std::max(byte_count, kMinRequestCost);
-  Slot slot{.job = GetJobWindow(urgency.job_id), .byte_count = byte_count};
-  const bool is_demand = urgency.priority == Priority::kDemand;
-  const auto wait_for_hit = [&] { return WaitForBlockedHit(*slot.job, urgency, hit_check); };
+  Slot slot{.job = GetJobWindow(scheduling.job_id), .byte_count = byte_count};
+  const bool is_demand = scheduling.priority == Priority::kDemand;
+  const auto wait_for_hit = [&] { return WaitForBlockedHit(*slot.job, scheduling, hit_check); };
   std::function<Task<>()> wait_for_withdrawal;
   if (is_demand) wait_for_withdrawal = std::cref(wait_for_hit);
   FairQueue& queue = is_demand ? slot.job->reads : slot.job->prefetches;
   while (true) {
-    slot.job_permit = co_await queue.Acquire(urgency, byte_count, &demanded, wait_for_withdrawal);
+    slot.job_permit =
+        co_await queue.Acquire(scheduling, byte_count, &demanded, wait_for_withdrawal);
     if (slot.job_permit) {
       slot.total_permit =
-          co_await total_.Acquire(urgency, byte_count, &demanded, wait_for_withdrawal);
+          co_await total_.Acquire(scheduling, byte_count, &demanded, wait_for_withdrawal);
     }
     if (slot.total_permit) break;
     slot.job_permit.reset();
-    FairQueue::Permit permit = co_await hits_.Acquire(urgency, byte_count, &demanded);
+    FairQueue::Permit permit = co_await hits_.Acquire(scheduling, byte_count, &demanded);
     // A cache may have lost the blocks during the wait.
     if (co_await hit_check.query_caches()) {
       co_return Slot{.total_permit = std::move(permit), .byte_count = byte_count};
@@ -62,12 +63,13 @@ void ReadWindow::RecordCompletion(const Slot& slot) {
   job.prefetches.SetCapacity(job.size / 2);
 }
 
-Task<> ReadWindow::WaitForBlockedHit(JobWindow& job, Urgency urgency, const HitCheck& hit_check) {
+Task<> ReadWindow::WaitForBlockedHit(JobWindow& job, SchedulingParameters scheduling,
+                                     const HitCheck& hit_check) {
   co_await clock_.SleepUntil(job.grant_time + kWindowStallTimeout);
   for (Duration interval = kMinQueryInterval;;
        interval = std::min(2 * interval, kMaxQueryInterval)) {
     // Only the holders of a permit poll, however long the backlog is.
-    FairQueue::Permit permit = co_await job.queries.Acquire(urgency);
+    FairQueue::Permit permit = co_await job.queries.Acquire(scheduling);
     while (clock_.Now() < job.grant_time + kWindowStallTimeout || !hit_check.is_source_silent()) {
       co_await clock_.Sleep(kStallCheckInterval);
     }

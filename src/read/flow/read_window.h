@@ -30,7 +30,7 @@ class ReadWindow {
   struct JobWindow {
     JobWindow(Clock& clock, uint64_t size)
         : size(size),
-          reads(clock, size),
+          reads(clock, size, FairQueue::Sharing::kOvertake),
           prefetches(clock, size / 2),
           pacer(clock),
           queries(clock, kMaxQueryCount),
@@ -64,14 +64,15 @@ class ReadWindow {
   //
   // Reads that wait for a silent source hold their slots until it returns. A demand read behind
   // them therefore moves to a separate window if `hit_check` shows that it needs no source.
-  Task<Slot> AcquireSlot(Urgency urgency, uint64_t byte_count, Demand& demanded,
+  Task<Slot> AcquireSlot(SchedulingParameters scheduling, uint64_t byte_count, Demand& demanded,
                          const HitCheck& hit_check);
   void RecordCompletion(const Slot& slot);
 
  private:
   std::shared_ptr<JobWindow> GetJobWindow(uint64_t job_id);
   // Returns once `job` and the source have stalled, and the caches have the read's blocks.
-  Task<> WaitForBlockedHit(JobWindow& job, Urgency urgency, const HitCheck& hit_check);
+  Task<> WaitForBlockedHit(JobWindow& job, SchedulingParameters scheduling,
+                           const HitCheck& hit_check);
 
   Clock& clock_;
   uint64_t max_job_size_;

@@ -46,6 +46,7 @@ std::optional<Hop> FetchRoute::PopHop(uint64_t download_backlog) {
 
 void FetchRoute::PlanHops(uint64_t download_backlog) {
   if (max_level_ >= kFirstTreeLevel) {
+    routing_.has_local_reads_ |= chunk_.kind == ChunkKind::kData;
     relay_plan_ = routing_.herds_.PlanFetch(chunk_, CountMaskBytes(blocks_));
   }
   hops_ = routing_.router_.PlanPeerHops(chunk_, max_level_, relay_plan_);
@@ -71,7 +72,8 @@ void FetchRoute::PlanHops(uint64_t download_backlog) {
 }
 
 // A node does not know which versions are older than itself. It asks for two stripes of each, and
-// for more while half of its requests are hits. Before the first hit, it opens no connection.
+// for more while half of its requests are hits. Before the first hit, no fetch waits for a
+// handshake.
 void FetchRoute::PrependFormerOwner() {
   if (chunk_.kind != ChunkKind::kData || max_level_ <= kRegionalLevel ||
       relay_plan_.IsClusterHerd()) {
@@ -82,8 +84,9 @@ void FetchRoute::PrependFormerOwner() {
   auto& counts = routing_.former_owner_counts_;
   if (counts.size() >= kMaxVersionCount) counts.clear();
   auto& [request_count, hit_count] = counts[GetDatasetTag(chunk_)];
-  if (request_count >= 2 * (hit_count + (kMaxStripeSize / kChunkSize)) ||
-      (hit_count == 0 && !routing_.rpc_.GetProgress(hop->address).is_connected)) {
+  if (request_count >= 2 * (hit_count + (kMaxStripeSize / kChunkSize))) return;
+  if (hit_count == 0 && !routing_.rpc_.GetProgress(hop->address).is_connected) {
+    if (!IsHot() && routing_.TryProbeFormerOwner(chunk_, hop->address)) ++request_count;
     return;
   }
   ++request_count;

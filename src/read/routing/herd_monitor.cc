@@ -38,6 +38,13 @@ RelayPlan HerdMonitor::PlanFetch(const Chunk& chunk, uint64_t byte_count) {
               ++fetch_count <= kInitialFetchCount || clock_.Now() < version.redirect_expiry};
 }
 
+bool HerdMonitor::IsAmongFirstPages(const Chunk& chunk) const {
+  if (chunk.kind != ChunkKind::kMetadata) return false;
+  const auto entry = versions_.find({chunk.dataset_id, chunk.version});
+  return entry == versions_.end() || entry->second.metadata_fetch_count < kInitialFetchCount ||
+         clock_.Now() < std::max(entry->second.group_expiry, entry->second.redirect_expiry);
+}
+
 void HerdMonitor::JoinGroup(const Chunk& chunk, RelayPlan plan) {
   VersionState& version = UseVersion(chunk);
   version.group_plan = std::move(plan);

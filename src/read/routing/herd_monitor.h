@@ -28,6 +28,8 @@ class HerdMonitor {
 
   // Records a fetch of `byte_count` bytes of `chunk`, and returns how to route it.
   RelayPlan PlanFetch(const Chunk& chunk, uint64_t byte_count);
+  // Returns whether `chunk` is metadata for which PlanFetch would use the tracker.
+  [[nodiscard]] bool IsAmongFirstPages(const Chunk& chunk) const;
 
   // Makes the fetches of a version use `plan`, until its trees are unused for some time.
   void JoinGroup(const Chunk& chunk, RelayPlan plan);

@@ -21,8 +21,8 @@ constexpr uint64_t kMaxSmallFetchBytes = kChunkSize / 4;
 }  // namespace
 
 NeighborGrid::NeighborGrid(Clock& clock, RpcClient& rpc, HintSender& hints, const Router& router,
-                           size_t shard_index)
-    : clock_(clock), rpc_(rpc), hints_(hints), router_(router), shard_index_(shard_index) {
+                           ShardPosition shard)
+    : clock_(clock), rpc_(rpc), hints_(hints), router_(router), shard_(shard) {
   if (router.node_role() != NodeRole::kHost) return;
   probes_.Spawn(ProbeTreeNeighbors());
 }
@@ -57,11 +57,11 @@ bool NeighborGrid::CountSmallFetch() {
     interval_end_time_ = now + kCountInterval;
     small_fetch_count_ = 0;
   }
-  return ++small_fetch_count_ > router_.host_count();
+  return ++small_fetch_count_ * shard_.count > router_.host_count();
 }
 
 Address NeighborGrid::GetAddress(const Member& host) const {
-  return host.addresses[shard_index_ % host.addresses.size()];
+  return host.addresses[shard_.index % host.addresses.size()];
 }
 
 Task<> NeighborGrid::ProbeTreeNeighbors() {
@@ -76,7 +76,10 @@ Task<> NeighborGrid::ProbeTreeNeighbors() {
 // TCP keepalives then keep the paths in neighbor tables and tunnels.
 Task<> NeighborGrid::ConnectToNeighbors() {
   const PlacementPtr placement = router_.placement();  // Owns the neighbors.
-  const std::vector<const Member*> neighbors = router_.GetGridNeighbors();
+  std::vector<const Member*> neighbors = router_.GetGridNeighbors();
+  // Each shard starts elsewhere, and then finds the connections of the others.
+  const auto first_index = static_cast<ptrdiff_t>(neighbors.size() * shard_.index / shard_.count);
+  std::ranges::rotate(neighbors, neighbors.begin() + first_index);
   for (const Member* host : neighbors) {
     while (clock_.Now() < idle_time_ || running_fetch_count_ > 0) {
       co_await clock_.SleepUntil(std::max(idle_time_, clock_.Now() + kConnectInterval));

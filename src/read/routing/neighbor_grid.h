@@ -8,16 +8,22 @@
 
 namespace tidepool {
 
+// One of the shards of a node, which share their connections.
+struct ShardPosition {
+  size_t index = 0;
+  size_t count = 1;
+};
+
 // Keeps a node's connections to its neighbors open, and reaches the other hosts through them.
 //
 // Hosts form a grid whose rows are the Router's groups. A host's row and column have about
 // 2 * sqrt(N) hosts, and one of them is a neighbor of any other host. A small cluster is one row.
 // Two requests on open connections take less time than a first contact with its handshake. See
-// journal/neighbor-grid.md.
+// journal/design/neighbor-grid.md.
 class NeighborGrid {
  public:
   NeighborGrid(Clock& clock, RpcClient& rpc, HintSender& hints, const Router& router,
-               size_t shard_index);
+               ShardPosition shard);
 
   // No connection to a neighbor is opened until the result is destroyed.
   [[nodiscard]] ScopedCount TrackFetch();
@@ -42,7 +48,7 @@ class NeighborGrid {
   RpcClient& rpc_;
   HintSender& hints_;
   const Router& router_;
-  size_t shard_index_;
+  ShardPosition shard_;
   TimePoint interval_end_time_;
   size_t small_fetch_count_ = 0;
   TimePoint idle_time_;

@@ -35,6 +35,8 @@ Placement::RoleGroup Placement::BuildGroup(NodeRole role) const {
     group.seeds.push_back(ComputeHash64(AsBytes(member->name)) | 1);
     group.max_weight = std::max(group.max_weight, GetWeight(*member));
   }
+  group.has_equal_weights = std::ranges::all_of(
+      group.members, [&](const Member* member) { return GetWeight(*member) == group.max_weight; });
   auto stripe_sizes = group.members | std::views::transform(&Member::GetStripeSize) |
                       std::ranges::to<std::vector>();
   std::ranges::sort(stripe_sizes);
@@ -56,8 +58,10 @@ RankedMembers Placement::RankMembers(const ChunkKey& key, NodeRole role) const {
     if (hash > max_hash) [[likely]]
       continue;
     const Member* member = group.members[&seed - group.seeds.data()];
-    const double score =
-        -std::log1p(-static_cast<double>(hash >> 11) * 0x1p-53) / GetWeight(*member);
+    const double fraction = static_cast<double>(hash >> 11) * 0x1p-53;
+    // With equal weights, the logarithm does not change the order.
+    const double score = group.has_equal_weights ? fraction / group.max_weight
+                                                 : -std::log1p(-fraction) / GetWeight(*member);
     if (score >= alternate_score) continue;
     ranked.alternate = member;
     alternate_score = score;

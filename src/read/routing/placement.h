@@ -50,6 +50,7 @@ class Placement {
     std::vector<const Member*> members;
     std::vector<uint64_t> seeds;  // A hash of each member's name.
     double max_weight = 0;
+    bool has_equal_weights = false;
     uint32_t stripe_size = kChunkSize;  // The median of the members.
   };
 

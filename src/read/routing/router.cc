@@ -37,8 +37,7 @@ size_t GetGroupSize(size_t host_count) {
 std::optional<Hop> ResolveHop(const Member* member, const Chunk& chunk, Hop hop) {
   if (member == nullptr || !member->is_available) return std::nullopt;
   hop.node_name = member->name;
-  hop.address =
-      member->addresses[GetShardIndex(chunk, member->GetStripeSize(), member->addresses.size())];
+  hop.address = member->addresses[GetShardIndex(chunk, *member)];
   return hop;
 }
 
@@ -166,7 +165,7 @@ std::optional<Hop> Router::FindAlternateHop(const Chunk& chunk) const {
 
 // It is asked like a redirect parent, so it declines instead of fetching the chunk.
 std::optional<Hop> Router::FindFormerOwnerHop(const Chunk& chunk) const {
-  if (node_role_ != NodeRole::kHost || UsesGrid()) return std::nullopt;
+  if (node_role_ != NodeRole::kHost) return std::nullopt;
   const auto [owner, alternate] = RankMembers(chunk, NodeRole::kHost);
   if (owner == nullptr || owner->name != node_name_) return std::nullopt;
   return ResolveHop(
@@ -233,13 +232,19 @@ std::vector<Hop> Router::FindForwardingHops(const Chunk& chunk, std::string_view
   return hops;
 }
 
+const Address* Router::FindHostNodeAddress(const Chunk& chunk) const {
+  if (host_node_addresses_.empty()) return nullptr;
+  return &host_node_addresses_[GetShardIndex(chunk, host_node_stripe_size_,
+                                             host_node_addresses_.size())];
+}
+
 std::optional<Hop> Router::FindHostNodeHop(const Chunk& chunk) const {
-  if (host_node_addresses_.empty()) return std::nullopt;
+  const Address* address = FindHostNodeAddress(chunk);
+  if (address == nullptr) return std::nullopt;
   return Hop{.kind = HopKind::kHostNode,
              .level = kHostNodeLevel,
              .node_name = node_name_,
-             .address = host_node_addresses_[GetShardIndex(chunk, host_node_stripe_size_,
-                                                           host_node_addresses_.size())],
+             .address = *address,
              .source_distance = 1};
 }
 

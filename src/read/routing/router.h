@@ -67,6 +67,11 @@ struct RelayPlan {
   ReaderGroupPtr group;  // The hosts of the tree; null for the whole cluster.
 };
 
+// Returns which shard of `member` holds `chunk`.
+inline size_t GetShardIndex(const Chunk& chunk, const Member& member) {
+  return GetShardIndex(chunk, member.GetStripeSize(), member.addresses.size());
+}
+
 // Chooses the hops of a fetch. It performs no I/O.
 //
 // Consecutive hosts form groups. The first available host of a group is its tracker, which
@@ -91,6 +96,7 @@ class Router {
   [[nodiscard]] std::optional<Hop> FindRedirectHop(const Chunk& chunk, HopKind server_kind,
                                                    std::string_view name, int depth) const;
   [[nodiscard]] std::optional<Hop> FindHostNodeHop(const Chunk& chunk) const;
+  [[nodiscard]] const Address* FindHostNodeAddress(const Chunk& chunk) const;
   // It also returns nothing if the node is this host's.
   [[nodiscard]] std::optional<Hop> FindAlternateHop(const Chunk& chunk) const;
 
@@ -112,7 +118,7 @@ class Router {
   [[nodiscard]] std::vector<Hop> FindForwardingHops(const Chunk& chunk,
                                                     std::string_view owner_name) const;
 
-  // Returns Urgency::batch_id for the requests of `chunk`.
+  // Returns SchedulingParameters::batch_id for the requests of `chunk`.
   [[nodiscard]] uint64_t GetBatchId(const Chunk& chunk) const {
     const ChunkKey key = placement_->GetPlacementKey(chunk, NodeRole::kHost);
     return key == chunk.key ? 0 : key.low;
@@ -128,9 +134,10 @@ class Router {
   [[nodiscard]] uint32_t rack_id() const { return rack_id_; }
   [[nodiscard]] const PlacementPtr& placement() const { return placement_; }
 
- private:
   // Returns null in a cluster of one group, and if this host is the tracker.
   [[nodiscard]] const Member* FindGroupTracker() const;
+
+ private:
   [[nodiscard]] RankedMembers RankMembers(const Chunk& chunk, NodeRole role) const {
     return placement_->RankMembers(placement_->GetPlacementKey(chunk, role), role);
   }

@@ -1,5 +1,8 @@
 #include "read/routing/routing.h"
 
+#include <algorithm>
+
+#include "base/serialization.h"
 #include "cache/cache_extent.h"
 
 namespace tidepool {
@@ -10,13 +13,15 @@ namespace {
 // rate, may first queue most of a read window.
 constexpr uint64_t kMaxRestoreBacklog = uint64_t{4} * kChunkSize;
 constexpr uint64_t kMaxClusterHerdBacklog = uint64_t{10} * kChunkSize;
+constexpr size_t kMaxProbedHostCount = 3;
+constexpr Duration kProbeTimeout = 3s;
 
 Admission Refuse(wire::ReplyKind kind) { return {.refusal = MakeReply(kind)}; }
 
 }  // namespace
 
 Routing::Routing(Runtime& runtime, RpcClient& rpc, HintSender& hints, ReadStats& stats,
-                 Router router, uint64_t max_unread_relay_bytes, size_t shard_index)
+                 Router router, uint64_t max_unread_relay_bytes, ShardPosition shard)
     : clock_(runtime.clock()),
       rpc_(rpc),
       stats_(stats),
@@ -24,7 +29,7 @@ Routing::Routing(Runtime& runtime, RpcClient& rpc, HintSender& hints, ReadStats&
       herds_(clock_, max_unread_relay_bytes),
       owner_redirector_(runtime.random()),
       tracker_redirector_(runtime.random()),
-      grid_(clock_, rpc, hints, router_, shard_index) {}
+      grid_(clock_, rpc, hints, router_, shard) {}
 
 void Routing::JoinGroup(const wire::ReaderGroupT& group) {
   herds_.JoinGroup({.dataset_id = group.dataset_id, .version = group.version},
@@ -35,6 +40,17 @@ bool Routing::IsOwnerRequest(const FetchRequest& request) const {
   const wire::FetchRequestT& fields = request.fields;
   return (fields.mode == wire::FetchMode::Read || fields.mode == wire::FetchMode::Warm) &&
          (fields.level == kOwnerLevel || router_.node_role() == NodeRole::kRegional);
+}
+
+const Member* Routing::FindFirstHopOwner(const Chunk& chunk) const {
+  const Placement& placement = *router_.placement();
+  const Member* owner =
+      placement.FindOwner(placement.GetPlacementKey(chunk, NodeRole::kHost), NodeRole::kHost);
+  if (owner == nullptr || !owner->is_available || owner->name == router_.node_name() ||
+      IsHerd(chunk) || (herds_.IsAmongFirstPages(chunk) && router_.FindGroupTracker() != nullptr)) {
+    return nullptr;
+  }
+  return owner;
 }
 
 Admission Routing::AdmitRequest(const FetchRequest& request, BlockAvailability availability) {
@@ -82,12 +98,29 @@ Admission Routing::AdmitRequest(const FetchRequest& request, BlockAvailability a
 // A spare that restores its own slice would also receive its share of all others, over one link.
 std::optional<Hop> Routing::FindSubstitute(const FetchRequest& request) const {
   const auto counts = former_owner_counts_.find(GetDatasetTag(*request.chunk));
-  if (!request.fields.accepts_redirect || request.urgency.priority != Priority::kDemand ||
+  if (!request.fields.accepts_redirect || request.scheduling.priority != Priority::kDemand ||
       request.chunk->kind != ChunkKind::kData || counts == former_owner_counts_.end() ||
       counts->second.hit_count == 0 || grid_.running_fetch_count() <= kMaxStripeSize / kChunkSize) {
     return std::nullopt;
   }
   return router_.FindFormerOwnerHop(*request.chunk);
+}
+
+bool Routing::TryProbeFormerOwner(const Chunk& chunk, const Address& address) {
+  if (has_local_reads_) return false;
+  if (!std::ranges::contains(probed_former_owners_, address)) {
+    if (probed_former_owners_.size() == kMaxProbedHostCount) return false;
+    probed_former_owners_.push_back(address);
+  }
+  probes_.Spawn([this, address, tag = GetDatasetTag(chunk),
+                 header = Serialize(EncodeChunk(chunk))]() -> Task<> {
+    const auto reply =
+        co_await rpc_.CallUnary(address, kGetResidencyMethod, {header}, kProbeTimeout);
+    if (!reply) co_return;
+    const auto fields = Deserialize<wire::ResidencyReplyT>(reply->header.span());
+    if (fields && fields->blocks != 0) ++former_owner_counts_[tag].hit_count;
+  });
+  return true;
 }
 
 bool Routing::ShouldBeBypassed(const FetchRequest& request, BlockAvailability availability) const {

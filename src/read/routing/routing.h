@@ -32,7 +32,7 @@ struct Admission {
 class Routing {
  public:
   Routing(Runtime& runtime, RpcClient& rpc, HintSender& hints, ReadStats& stats, Router router,
-          uint64_t max_unread_relay_bytes, size_t shard_index);
+          uint64_t max_unread_relay_bytes, ShardPosition shard);
 
   Router& router() { return router_; }
   void JoinGroup(const wire::ReaderGroupT& group);
@@ -44,6 +44,11 @@ class Routing {
   [[nodiscard]] bool IsHerd(const Chunk& chunk) const {
     return herds_.GetGroupPlan(chunk).uses_tree;
   }
+
+  // Returns the owner of `chunk` if it is another host, and a small fetch would ask it first.
+  [[nodiscard]] const Member* FindFirstHopOwner(const Chunk& chunk) const;
+  // Counts a fetch of a local reader that has no FetchRoute.
+  [[nodiscard]] ScopedCount TrackLocalFetch() { return grid_.TrackFetch(); }
 
   // Counts the bytes of an admitted request, which make this node a costlier relay.
   [[nodiscard]] ScopedCount TrackUpload(uint64_t byte_count) {
@@ -61,6 +66,9 @@ class Routing {
 
   // Returns the former owner that should serve `request` instead of this new, busy one.
   [[nodiscard]] std::optional<Hop> FindSubstitute(const FetchRequest& request) const;
+  // Asks an unconnected host in the background whether it retains `chunk`, which counts as a hit.
+  // Only a host without reads of its own does, since those open connections anyway.
+  bool TryProbeFormerOwner(const Chunk& chunk, const Address& address);
   // Returns whether the requester should read the source instead of this regional node.
   [[nodiscard]] bool ShouldBeBypassed(const FetchRequest& request,
                                       BlockAvailability availability) const;
@@ -76,7 +84,10 @@ class Routing {
   uint64_t upload_backlog_ = 0;
   TimePoint bypass_resume_time_;  // Until then this host doubts that it can reach the source.
   boost::unordered_flat_map<uint64_t, FormerOwnerCounts> former_owner_counts_;  // By dataset tag.
+  std::vector<Address> probed_former_owners_;
+  bool has_local_reads_ = false;
   NeighborGrid grid_;
+  TaskGroup probes_;
 };
 
 }  // namespace tidepool

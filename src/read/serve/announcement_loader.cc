@@ -13,7 +13,9 @@ namespace {
 // Beyond it, the latest announcement is dropped. Each takes about 1 KiB.
 constexpr size_t kMaxWaitingChunkCount = 16384;
 // One stripe loads while the next is requested. More would only queue ahead of later reads.
-constexpr uint64_t kMaxWindowSize = uint64_t{2} * kMaxStripeSize;
+constexpr uint64_t kBaseWindowSize = uint64_t{2} * kMaxStripeSize;
+// The window grows in proportion if even the fastest load from the source takes longer than this.
+constexpr Duration kBaseLatency = 15ms;
 // An announcement that is this late was served by another node, or its job has ended.
 constexpr Duration kMaxLateness = 10s;
 
@@ -43,11 +45,16 @@ AnnouncedBlocks MergePieces(AnnouncedBlocks merged, std::span<const AnnouncedBlo
 }  // namespace
 
 AnnouncementLoader::AnnouncementLoader(const FetchDependencies& dependencies, ChunkCache* cache,
-                                       uint64_t window_size)
+                                       uint64_t max_window_size)
     : clock_(dependencies.clock),
       cache_(cache),
       dependencies_(dependencies),
-      window_size_(std::min(window_size, kMaxWindowSize)) {}
+      max_window_size_(max_window_size) {}
+
+uint64_t AnnouncementLoader::GetWindowSize() const {
+  const uint64_t factor = std::max<int64_t>(min_latency_.value_or(0s) / kBaseLatency, 1);
+  return std::min(factor * kBaseWindowSize, max_window_size_);
+}
 
 void AnnouncementLoader::UpdatePieces(WaitingChunks::iterator entry, const auto& change) {
   WaitingChunk& waiting = entry->second;
@@ -64,15 +71,15 @@ void AnnouncementLoader::RemovePieces(WaitingChunks::iterator entry, BlockMask b
 }
 
 void AnnouncementLoader::AddAnnouncement(const Announcement& announcement) {
-  const auto& [chunk, blocks, urgency] = announcement;
-  const AnnouncedBlocks added{blocks, urgency.needed_at, urgency.needed_at};
+  const auto& [chunk, blocks, scheduling] = announcement;
+  const AnnouncedBlocks added{blocks, scheduling.needed_at, scheduling.needed_at};
   const ChunkHandle handle = cache_->Open(chunk);
   handle.RecordAnnouncement(added);
   if ((blocks & ~handle.GetResidentBlocks()) == 0) return;
   // A load would read whole blocks for one use, where the read itself needs only their sectors.
   if (chunk->sectors.HasPartialBlock() && handle.IsTransient(GetFirstRun(blocks))) return;
 
-  UpdatePieces(waiting_.try_emplace(chunk->key, chunk, urgency.job_id).first, [&](auto& pieces) {
+  UpdatePieces(waiting_.try_emplace(chunk->key, chunk, scheduling.job_id).first, [&](auto& pieces) {
     const auto position =
         std::ranges::upper_bound(pieces, added.first_use, {}, &AnnouncedBlocks::first_use);
     const auto covers = [&](const auto& piece) { return (added.blocks & ~piece.blocks) == 0; };
@@ -96,20 +103,20 @@ void AnnouncementLoader::RecordOwnerRead(const Subscription& subscription) {
     const auto& pieces = entry->second.pieces;
     const auto containing = std::ranges::find_if(
         pieces, [&](const AnnouncedBlocks& piece) { return SavesRequests(piece.blocks, blocks); });
-    const Urgency& urgency = subscription.urgency();
+    const SchedulingParameters& scheduling = subscription.scheduling();
     const bool is_loading =
         !subscription.IsCovered() &&
         (containing != pieces.end()
-             ? TryLoad(entry, *containing, urgency, AnnouncedSpace::kDisplacing)
-             : urgency.priority != Priority::kDemand &&
-                   TryLoad(entry, {blocks, now, now}, urgency, AnnouncedSpace::kSpare));
+             ? TryLoad(entry, *containing, scheduling, AnnouncedSpace::kDisplacing)
+             : scheduling.priority != Priority::kDemand &&
+                   TryLoad(entry, {blocks, now, now}, scheduling, AnnouncedSpace::kSpare));
     if (!is_loading) RemovePieces(entry, blocks);
   }
   subscription.transfer()->RecordOwnerRead(blocks);
 }
 
 bool AnnouncementLoader::TryLoad(WaitingChunks::iterator entry, AnnouncedBlocks seed,
-                                 Urgency urgency, AnnouncedSpace space) {
+                                 SchedulingParameters scheduling, AnnouncedSpace space) {
   const AnnouncedBlocks merged =
       space == AnnouncedSpace::kSpare ? MergePieces(seed, entry->second.pieces) : seed;
   if (SavesRequests(merged.blocks, seed.blocks)) space = AnnouncedSpace::kAllowance;
@@ -120,13 +127,18 @@ bool AnnouncementLoader::TryLoad(WaitingChunks::iterator entry, AnnouncedBlocks 
   if (blocks == 0) return true;
 
   dependencies_.transfers.TrackOrigin(handle.chunk()->key, blocks);
-  auto load =
-      std::make_unique<Subscription>(dependencies_, handle.chunk(), blocks, kOwnerLevel, urgency);
+  auto load = std::make_unique<Subscription>(dependencies_, handle.chunk(), blocks, kOwnerLevel,
+                                             scheduling);
   const uint64_t cost = std::max(CountMaskBytes(blocks), kMinRequestCost);
   loading_bytes_ += cost;
   std::ignore = load->StartMissingFetches();  // At once, so that a read which follows joins them.
   loads_.Spawn([this, cost, load = std::move(load)]() -> Task<> {
-    std::ignore = co_await load->WaitForBlocks();  // The read itself reports an error.
+    const TimePoint start_time = clock_.Now();
+    // The read itself reports an error.
+    const Status status = co_await load->WaitForBlocks();
+    if (status && load->GetSlowestTier() == Tier::kSource) {
+      min_latency_ = std::min(min_latency_.value_or(Duration::max()), clock_.Now() - start_time);
+    }
     loading_bytes_ -= cost;
     load_ended_.NotifyAll();
   });
@@ -135,10 +147,11 @@ bool AnnouncementLoader::TryLoad(WaitingChunks::iterator entry, AnnouncedBlocks 
 
 Task<> AnnouncementLoader::LoadInDeadlineOrder() {
   while (!order_.empty()) {
-    // The window is refilled by halves, so that the chunks of a stripe start together.
-    while (loading_bytes_ > window_size_ / 2) co_await load_ended_.Wait();
+    // The window is refilled in large parts, so that the chunks of a stripe start together.
+    const uint64_t refill_size = std::min<uint64_t>(max_window_size_ / 2, kMaxStripeSize);
+    while (loading_bytes_ + refill_size > GetWindowSize()) co_await load_ended_.Wait();
     bool has_space = true;
-    while (has_space && !order_.empty() && loading_bytes_ < window_size_) {
+    while (has_space && !order_.empty() && loading_bytes_ < GetWindowSize()) {
       const auto entry = waiting_.find(std::get<ChunkKey>(*order_.begin()));
       const AnnouncedBlocks next = entry->second.pieces.front();
       if (next.first_use + kMaxLateness < clock_.Now()) {
@@ -146,9 +159,9 @@ Task<> AnnouncementLoader::LoadInDeadlineOrder() {
         continue;
       }
       // If the job is late, so is its announcement, which must not overtake the job's reads.
-      const Urgency urgency{Priority::kPrefetch, entry->second.job_id,
-                            std::max(next.first_use, clock_.Now() + kDueLeadTime)};
-      has_space = TryLoad(entry, next, urgency, AnnouncedSpace::kSpare);
+      const SchedulingParameters scheduling{Priority::kPrefetch, entry->second.job_id,
+                                            std::max(next.first_use, clock_.Now() + kDueLeadTime)};
+      has_space = TryLoad(entry, next, scheduling, AnnouncedSpace::kSpare);
     }
     if (!has_space) co_await clock_.Sleep(kStatusInterval);
   }

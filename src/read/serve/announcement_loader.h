@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <unordered_map>
 #include <vector>
@@ -15,10 +16,10 @@ namespace tidepool {
 // far as the cache has space for them. Announced neighbors share a source request.
 class AnnouncementLoader {
  public:
-  // `window_size` bounds the bytes that it loads ahead concurrently. `cache` is null in a client,
-  // which gets no announcements.
+  // `max_window_size` bounds the bytes that it loads ahead concurrently. `cache` is null in a
+  // client, which gets no announcements.
   AnnouncementLoader(const FetchDependencies& dependencies, ChunkCache* cache,
-                     uint64_t window_size);
+                     uint64_t max_window_size);
 
   void AddAnnouncement(const Announcement& announcement);
   // Counts a read that this node serves as the owner, before `subscription` starts its fetches. If
@@ -39,14 +40,16 @@ class AnnouncementLoader {
   void RemovePieces(WaitingChunks::iterator entry, BlockMask blocks);
   // Loads `seed` and the pieces of `entry` that merge with it. Returns false without space for
   // them.
-  bool TryLoad(WaitingChunks::iterator entry, AnnouncedBlocks seed, Urgency urgency,
+  bool TryLoad(WaitingChunks::iterator entry, AnnouncedBlocks seed, SchedulingParameters scheduling,
                AnnouncedSpace space);
+  [[nodiscard]] uint64_t GetWindowSize() const;
   Task<> LoadInDeadlineOrder();
 
   Clock& clock_;
   ChunkCache* cache_;
   const FetchDependencies& dependencies_;
-  uint64_t window_size_;
+  uint64_t max_window_size_;
+  std::optional<Duration> min_latency_;  // Of the loads from the source.
   uint64_t loading_bytes_ = 0;
   WaitingChunks waiting_;
   std::set<std::tuple<TimePoint, uint64_t, uint64_t, ChunkKey>> order_;

@@ -33,7 +33,7 @@ void AnnounceSharedBlocks(ServerCall& call, const Subscription& subscription) {
 
 void FetchService::RegisterMethods(RpcServer& server) {
   server.RegisterStream(kFetchMethod, kAllRoles, std::bind_front(&FetchService::HandleFetch, this));
-  server.RegisterUnary(kFillMethod, {Role::kPublisher, Role::kAdmin},
+  server.RegisterUnary(kFillMethod, {Role::kPublisher, Role::kAdmin, Role::kNode},
                        std::bind_front(&FetchService::HandleFill, this));
   server.RegisterUnary(kRepairMethod, kAllRoles,
                        std::bind_front(&FetchService::HandleRepair, this));
@@ -51,10 +51,18 @@ Task<Status> FetchService::HandleFetch(ServerCall& call) {
   const wire::FetchRequestT& fields = request->fields;
   if (fields.mode == wire::FetchMode::Prefetch) co_return co_await ServePrefetch(call, *request);
 
+  // Warming has no deadline, so it waits for flash where a read would displace unwritten blocks.
+  while (fields.mode == wire::FetchMode::Warm && cache_.IsFlashBacklogged()) {
+    call.Notify(Serialize(MakeReply(wire::ReplyKind::Waiting)));
+    co_await clock_.Sleep(kStatusInterval);
+  }
+
   Subscription subscription(dependencies_, request->chunk, fields.blocks, fields.level,
-                            request->urgency, request->chunk->sectors);
-  call.SetUpdateHandler(
-      [&](ByteView header) { subscription.RaiseToDemand(ParseDeadline(header, clock_.Now())); });
+                            request->scheduling, request->chunk->sectors);
+  call.SetUpdateHandler([&](ByteView header) {
+    subscription.RaiseToDemand(ParseDeadline(header, clock_.Now()));
+    if (AsString(header) == kTimeoutNotice) subscription.ShortenTimeouts();
+  });
   if (fields.level == kHostNodeLevel) {
     co_return co_await ServeLocalClient(call, subscription, fields.mode);
   }
@@ -63,7 +71,7 @@ Task<Status> FetchService::HandleFetch(ServerCall& call) {
 
 Task<Status> FetchService::ServePrefetch(ServerCall& call, const FetchRequest& request) {
   const Result<Tier> tier = co_await local_reader_.Prefetch(
-      request.chunk, request.fields.blocks, request.urgency, request.fields.is_early);
+      request.chunk, request.fields.blocks, request.scheduling, request.fields.is_early);
   if (!tier) co_return std::unexpected(tier.error());
   wire::FetchReplyT reply = MakeReply(wire::ReplyKind::Prefetched);
   reply.tier = std::to_underlying(*tier);
@@ -92,7 +100,7 @@ Task<Status> FetchService::ServeLocalClient(ServerCall& call, Subscription& subs
   }
   while (unsent != 0) {
     BlockRun run = subscription.PopRun(unsent, kMaxReplyBlocks);
-    co_await SendRun(call, std::move(run), unsent == 0, subscription.urgency());
+    co_await SendRun(call, std::move(run), unsent == 0, subscription.scheduling());
   }
   co_return Status{};
 }

@@ -5,6 +5,7 @@
 #include <boost/scope/scope_exit.hpp>
 #include <utility>
 
+#include "base/scoped_count.h"
 #include "base/serialization.h"
 #include "read/fetch/source_reader.h"
 #include "read/stall/stall_detector.h"
@@ -21,6 +22,7 @@ Task<Result<ReadWindow::Slot>> LocalReader::FetchBlocks(Subscription& subscripti
                                                         uint32_t end) {
   const TimePoint start_time = clock_.Now();
   RecordOrigin(subscription.chunk().key, subscription.blocks());
+  const ScopedCount demand = TrackDemand(CountMaskBytes(subscription.GetMissingBlocks()));
   Result<ReadWindow::Slot> slot = co_await FetchWithinWindow(subscription);
   RecordRead(subscription.chunk().key, subscription.blocks());
   if (!slot) co_return slot;
@@ -42,15 +44,15 @@ Task<Result<ReadWindow::Slot>> LocalReader::FetchBlocks(Subscription& subscripti
 }
 
 Task<Status> LocalReader::Read(ChunkPtr chunk, uint32_t offset, MutableByteView destination,
-                               Urgency urgency) {
+                               SchedulingParameters scheduling) {
   const uint64_t end = offset + destination.size();
-  if (offset < chunk->sectors.begin || end > std::min(chunk->length, chunk->sectors.end)) {
+  if (!chunk->HasBytes(offset, end)) {
     co_return MakeError(ErrorCode::kOutOfRange, "bytes [{}, {}) exceed a chunk of {} bytes", offset,
                         end, chunk->length);
   }
   if (destination.empty()) co_return Status{};
   const BlockRange blocks{offset / kBlockSize, static_cast<uint32_t>(CountBlocks(end))};
-  Subscription subscription(dependencies_, chunk, ToBlockMask(blocks), kReaderLevel, urgency,
+  Subscription subscription(dependencies_, chunk, ToBlockMask(blocks), kReaderLevel, scheduling,
                             chunk->sectors);
   Status status = DiscardValue(co_await FetchBlocks(subscription, offset, end));
   while (status) {
@@ -63,36 +65,73 @@ Task<Status> LocalReader::Read(ChunkPtr chunk, uint32_t offset, MutableByteView 
 
 // The reservation exists while the prefetch is queued, so a read that overtakes the prefetch
 // cancels it.
-Task<Result<Tier>> LocalReader::Prefetch(ChunkPtr chunk, BlockMask blocks, Urgency urgency,
-                                         bool is_early) {
-  const auto reservation = reservations_.AddReservation(chunk->key, blocks, urgency.needed_at);
+Task<Result<Tier>> LocalReader::Prefetch(ChunkPtr chunk, BlockMask blocks,
+                                         SchedulingParameters scheduling, bool is_early) {
+  const auto reservation = reservations_.AddReservation(chunk->key, blocks, scheduling.needed_at);
   boost::scope::scope_exit release([&] { reservation->released.Set(); });
   const auto wait_for_release = [&]() -> Task<Result<Tier>> {
     co_await reservation->released.Wait();
     co_return Tier::kMemory;
   };
   const Result<Tier> tier = co_await WhenAny(
-      FillReservation(*reservation, std::move(chunk), urgency, is_early), wait_for_release());
+      FillReservation(*reservation, std::move(chunk), scheduling, is_early), wait_for_release());
   release.set_active(!tier);
   co_return tier;
 }
 
 Task<Result<Tier>> LocalReader::FillReservation(BufferReservation& reservation, ChunkPtr chunk,
-                                                Urgency urgency, bool is_early) {
+                                                SchedulingParameters scheduling, bool is_early) {
   const BlockMask blocks = reservation.unread_blocks;
   if (blocks == 0) co_return Tier::kMemory;
-  urgency.batch_id = dependencies_.routing.router().GetBatchId(*chunk);
+  scheduling.batch_id = dependencies_.routing.router().GetBatchId(*chunk);
   if (is_early && dependencies_.cache != nullptr) {
-    early_prefetches_.SetCapacity(dependencies_.cache->GetBufferAllowance(*chunk));
-    reservation.early_permit = co_await early_prefetches_.Acquire(urgency, CountMaskBytes(blocks));
+    UpdateEarlyCapacity(*chunk);
+    reservation.early_permit =
+        co_await early_prefetches_.Acquire(scheduling, CountMaskBytes(blocks));
   }
   reservation.permit =
-      co_await dependencies_.flow.prefetch_buffer.Acquire(urgency, CountMaskBytes(blocks));
-  Subscription subscription(dependencies_, chunk, blocks, kReaderLevel, urgency, chunk->sectors);
+      co_await dependencies_.flow.prefetch_buffer.Acquire(scheduling, CountMaskBytes(blocks));
+  Subscription subscription(dependencies_, chunk, blocks, kReaderLevel, scheduling, chunk->sectors);
   dependencies_.transfers.TrackOrigin(chunk->key, subscription.GetMissingBlocks());
   reservation.pin = subscription.transfer();
   const Status status = DiscardValue(co_await FetchWithinWindow(subscription));
+  // A transfer also pins the chunk's blocks that have been read. Those of a shuffled dataset would
+  // accumulate, and displace retained data. Uncached blocks stay with it to be reported as such.
+  if (const ChunkHandle* handle = subscription.transfer()->cache_handle();
+      handle != nullptr && blocks != ToBlockMask(chunk->all_blocks()) &&
+      (blocks & ~handle->GetPresentBlocks()) == 0 &&
+      !subscription.transfer()->HasUncachedBlocks()) {
+    reservation.pin = handle->PinBlocks(blocks);
+  }
   co_return status.transform([&] { return subscription.GetSlowestTier(); });
+}
+
+// Reads have the first claim to the allowance, so prefetches add nothing to their buffers.
+void LocalReader::UpdateEarlyCapacity(const Chunk& chunk) {
+  const uint64_t allowance = dependencies_.cache->GetPrefetchAllowance(chunk);
+  early_prefetches_.SetCapacity(
+      allowance - std::min(allowance, peak_demand_bytes_.Update(demand_bytes_, clock_.Now())));
+}
+
+ScopedCount LocalReader::TrackDemand(uint64_t byte_count) {
+  peak_demand_bytes_.Update(demand_bytes_ + byte_count, clock_.Now());
+  return {demand_bytes_, byte_count};
+}
+
+std::shared_ptr<BufferReservation> LocalReader::TryReserveBlocks(
+    const Chunk& chunk, BlockMask blocks, const SchedulingParameters& scheduling, bool is_early) {
+  FairQueue::Permit early_permit;
+  if (is_early) {
+    UpdateEarlyCapacity(chunk);
+    early_permit = early_prefetches_.TryAcquire(scheduling, CountMaskBytes(blocks));
+    if (!early_permit) return nullptr;
+  }
+  auto permit = dependencies_.flow.prefetch_buffer.TryAcquire(scheduling, CountMaskBytes(blocks));
+  if (!permit) return nullptr;
+  auto reservation = reservations_.AddReservation(chunk.key, blocks, scheduling.needed_at);
+  reservation->permit = std::move(permit);
+  reservation->early_permit = std::move(early_permit);
+  return reservation;
 }
 
 void LocalReader::ReserveRelayedBlocks(const Subscription& subscription) {
@@ -120,11 +159,11 @@ Task<Result<ReadWindow::Slot>> LocalReader::FetchWithinWindow(Subscription& subs
         .is_source_silent = [&] { return IsSourceSilent(subscription.chunk()); },
         .query_caches = [&] { return QueryCaches(subscription); }};
     slot = co_await dependencies_.flow.read_window.AcquireSlot(
-        subscription.urgency(), missing_bytes, subscription.demanded(), hit_check);
+        subscription.scheduling(), missing_bytes, subscription.demanded(), hit_check);
     if (!slot.job) pacing.Spawn(ReleaseSlotOfLostHit(subscription, slot));
     // Prefetches have an allowance of their own, and relay trees need many chunks in transit.
     if (slot.job && dependencies_.cache != nullptr &&
-        subscription.urgency().priority == Priority::kDemand &&
+        subscription.scheduling().priority == Priority::kDemand &&
         !dependencies_.routing.IsHerd(subscription.chunk())) {
       co_await PaceFetch(subscription, slot, pacing);
     }
@@ -189,7 +228,7 @@ Task<> LocalReader::PaceFetch(const Subscription& subscription, ReadWindow::Slot
     pacer.SetBufferUsage(allowance, used_bytes - std::min(used_bytes, prefetched_bytes));
   };
   update_usage();
-  auto permit = co_await pacer.AcquirePermit(subscription.urgency(), slot.byte_count);
+  auto permit = co_await pacer.AcquirePermit(subscription.scheduling(), slot.byte_count);
   slot.ticket = pacer.RecordStart();
   tasks.Spawn([this, &pacer, update_usage, permit = std::move(permit)]() mutable -> Task<> {
     co_await clock_.Sleep(pacer.GetPermitDuration());

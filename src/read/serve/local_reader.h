@@ -23,8 +23,17 @@ class LocalReader {
                                              uint32_t end);
 
   // See ReadEngine::Read and ReadEngine::Prefetch.
-  Task<Status> Read(ChunkPtr chunk, uint32_t offset, MutableByteView destination, Urgency urgency);
-  Task<Result<Tier>> Prefetch(ChunkPtr chunk, BlockMask blocks, Urgency urgency, bool is_early);
+  Task<Status> Read(ChunkPtr chunk, uint32_t offset, MutableByteView destination,
+                    SchedulingParameters scheduling);
+  Task<Result<Tier>> Prefetch(ChunkPtr chunk, BlockMask blocks, SchedulingParameters scheduling,
+                              bool is_early);
+
+  // Returns the space for a prefetch of `blocks`, or null if Prefetch would have to wait for it.
+  std::shared_ptr<BufferReservation> TryReserveBlocks(const Chunk& chunk, BlockMask blocks,
+                                                      const SchedulingParameters& scheduling,
+                                                      bool is_early);
+  // Counts the buffers of unfinished local reads, to which early prefetches yield.
+  [[nodiscard]] ScopedCount TrackDemand(uint64_t byte_count);
 
   // Keeps the blocks that `subscription` relays to a peer, because this host reads them soon.
   void ReserveRelayedBlocks(const Subscription& subscription);
@@ -33,8 +42,9 @@ class LocalReader {
   void RecordRead(const ChunkKey& key, BlockMask blocks);
 
  private:
+  void UpdateEarlyCapacity(const Chunk& chunk);
   Task<Result<Tier>> FillReservation(BufferReservation& reservation, ChunkPtr chunk,
-                                     Urgency urgency, bool is_early);
+                                     SchedulingParameters scheduling, bool is_early);
   Task<Result<ReadWindow::Slot>> FetchWithinWindow(Subscription& subscription);
   // Releases a slot of the window for hits once the caches have lost blocks of `subscription`.
   Task<> ReleaseSlotOfLostHit(const Subscription& subscription, ReadWindow::Slot& slot);
@@ -55,6 +65,8 @@ class LocalReader {
   Clock& clock_ = dependencies_.clock;
   SharedMemoryReader read_shared_;
   FairQueue early_prefetches_{clock_, 0};  // Within the cache's buffer allowance.
+  uint64_t demand_bytes_ = 0;              // What the unfinished local reads miss.
+  RecentPeak peak_demand_bytes_{kBufferWindow};
   ReservationTable reservations_{clock_};
 };
 

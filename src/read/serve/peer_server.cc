@@ -42,8 +42,9 @@ Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
       request, {.is_covered = subscription.IsCovered(level <= kOwnerLevel ? level : INT_MAX),
                 .is_retained = transfer.is_retained()});
   if (admission.refusal) co_return EndCall(call, *admission.refusal);
-  if (uploads_.ShouldDecline(request, &call.peer())) co_return EndCall(call, MakeLateReply());
+  if (uploads_.ShouldDecline(request, call.GetClientId())) co_return EndCall(call, MakeLateReply());
   if (admission.expects_local_read) local_reader_.ReserveRelayedBlocks(subscription);
+  if (request.fields.mode == wire::FetchMode::Relay) transfer.RecordTreeChild();
 
   const uint64_t requested_bytes = CountMaskBytes(subscription.blocks());
   const ScopedCount upload = dependencies_.routing.TrackUpload(requested_bytes);
@@ -56,8 +57,8 @@ Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
   if (queue != nullptr) {
     queued_request.emplace(queue->request_count, 1);
     registration.ReportWaiting();
-    registration.HoldPermit(co_await queue->window.Acquire(subscription.urgency(), requested_bytes,
-                                                           &subscription.demanded()));
+    registration.HoldPermit(co_await queue->window.Acquire(
+        subscription.scheduling(), requested_bytes, &subscription.demanded()));
   }
   if (request.fields.mode == wire::FetchMode::Warm) co_return co_await subscription.WaitForBlocks();
   std::optional<UploadMonitor::Transfer> measurement;
@@ -70,6 +71,17 @@ Task<Status> PeerServer::Serve(ServerCall& call, const FetchRequest& request,
   co_return status;
 }
 
+bool PeerServer::TryStartUpload(uint64_t client_id, uint64_t byte_count) {
+  if (uploads_.IsSlowTo(client_id)) return false;
+  if (upload_limit_.rate() > 0) {
+    const TimePoint now = clock_.Now();
+    if (upload_limit_.Reserve(0, now) > now) return false;
+    upload_limit_.Reserve(static_cast<double>(byte_count), now);
+  }
+  uploads_.RecordSentBytes(byte_count);
+  return true;
+}
+
 void PeerServer::FinishRetainedFetch(const FetchRequest& request, const Subscription& ended) {
   if (request.fields.level != kOwnerLevel || !ended.transfer()->is_retained() ||
       (ended.GetMissingBlocks() & ~ended.transfer()->GetFlashBlocks()) == 0 ||
@@ -78,7 +90,7 @@ void PeerServer::FinishRetainedFetch(const FetchRequest& request, const Subscrip
   }
   auto subscription = std::make_shared<Subscription>(
       dependencies_, request.chunk, ended.blocks(), kOwnerLevel,
-      Urgency{.priority = Priority::kPrefetch, .job_id = request.urgency.job_id});
+      SchedulingParameters{.priority = Priority::kPrefetch, .job_id = request.scheduling.job_id});
   std::ignore =
       subscription->StartMissingFetches();  // Joins the fetches before `ended` releases them.
   abandoned_fetches_.Spawn([this, subscription]() -> Task<> {
@@ -114,7 +126,7 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
     }
     registration.RecordSend();
     if (!measurement && *missing == 0 && uploads_.ShouldMeasure(request)) {
-      measurement.emplace(uploads_, request, &call.peer());
+      measurement.emplace(uploads_, request, call.GetClientId());
     }
     const uint32_t max_block_count =
         GetReplyBlockLimit(call, is_paced, subscription.blocks() & ~unsent);
@@ -128,7 +140,7 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
     dependencies_.stats.peer_sent_bytes.Add(run.bytes.size());
     if (!measurement) uploads_.RecordSentBytes(run.bytes.size());
     if (!measurement || (unsent != 0 && !is_paced)) {
-      co_await SendRun(call, std::move(run), unsent == 0, subscription.urgency());
+      co_await SendRun(call, std::move(run), unsent == 0, subscription.scheduling());
       continue;
     }
     // Socket buffers accept most of a chunk at once, so only the requester knows when it arrives.
@@ -139,7 +151,7 @@ Task<Status> PeerServer::StreamBlocks(ServerCall& call, const FetchRequest& requ
     if (unsent == 0) measurement->completed = acknowledged;
     const TimePoint late_time = measurement->start_time + measurement->timeout;
     co_await call.Send(EncodeRun(std::move(run), /*needs_acknowledgement=*/true),
-                       subscription.urgency().needed_at);
+                       subscription.scheduling().needed_at);
     if (unsent == 0) break;
     if (!co_await WaitUntil(clock_, late_time, *acknowledged))
       co_return EndCall(call, MakeLateReply());

@@ -22,6 +22,8 @@ class PeerServer {
         upload_limit_(bandwidth) {}
 
   Task<Status> Serve(ServerCall& call, const FetchRequest& request, Subscription& subscription);
+  // Returns whether `byte_count` bytes can be sent at once, and counts them if so.
+  bool TryStartUpload(uint64_t client_id, uint64_t byte_count);
 
  private:
   // Bounds the bytes that are loaded for peers and not yet sent.

@@ -20,9 +20,10 @@ inline Message EncodeRun(BlockRun run, bool needs_acknowledgement = false) {
 }
 
 // Sends `run`, with the end of the call if `is_last`, and waits until the socket accepts it.
-inline Task<> SendRun(ServerCall& call, BlockRun run, bool is_last, const Urgency& urgency) {
-  return is_last ? call.SendLast(EncodeRun(std::move(run)), urgency.needed_at)
-                 : call.Send(EncodeRun(std::move(run)), urgency.needed_at);
+inline Task<> SendRun(ServerCall& call, BlockRun run, bool is_last,
+                      const SchedulingParameters& scheduling) {
+  return is_last ? call.SendLast(EncodeRun(std::move(run)), scheduling.needed_at)
+                 : call.Send(EncodeRun(std::move(run)), scheduling.needed_at);
 }
 
 inline Status EndCall(ServerCall& call, const wire::FetchReplyT& last_reply) {

@@ -38,7 +38,7 @@ class StatusReporter {
 
    private:
     friend class StatusReporter;
-    [[nodiscard]] uint64_t job_id() const { return subscription_.urgency().job_id; }
+    [[nodiscard]] uint64_t job_id() const { return subscription_.scheduling().job_id; }
     [[nodiscard]] TimePoint GetProgressTime() const;
     [[nodiscard]] bool HasStaleReport() const;
     void SendStatus();

@@ -26,14 +26,14 @@ void UploadMonitor::RecordTransfer(const Transfer& transfer) {
   } else if (is_timely) {
     slow_period_->window = std::max(slow_period_->window, 2 * sent_bytes);
   } else if (slow_period_) {
-    if (!is_slow() && !is_complete && transfer.connection != slow_period_->only_connection) {
-      slow_period_->only_connection = {};
+    if (!is_slow() && !is_complete && transfer.client_id != slow_period_->only_client_id) {
+      slow_period_->only_client_id = 0;
       LogInfo("declining peers' requests because the uplink is slow");
     }
     slow_period_->window /= 2;
     slow_period_->late_time = now;
   } else if (!is_complete) {
-    slow_period_ = {transfer.connection, now, now, now};
+    slow_period_ = {transfer.client_id, now, now, now};
   }
 }
 
@@ -48,11 +48,10 @@ bool UploadMonitor::ShouldMeasure(const FetchRequest& request) {
   return true;
 }
 
-bool UploadMonitor::ShouldDecline(const FetchRequest& request, const void* connection) {
+bool UploadMonitor::ShouldDecline(const FetchRequest& request, uint64_t client_id) {
   const TimePoint now = clock_.Now();
-  if (!slow_period_ || request.fields.min_rate == 0) return false;
+  if (!slow_period_ || request.fields.min_rate == 0 || !IsSlowTo(client_id)) return false;
   SlowPeriod& period = *slow_period_;
-  if (!is_slow() && connection != period.only_connection) return false;
   if (queued_bytes_ + CountMaskBytes(request.fields.blocks) <= period.window) return false;
   const Duration interval = std::clamp<Duration>(2 * (period.measurement_time - period.start_time),
                                                  5 * kStatusInterval, kFaultMemoryTime / 2);

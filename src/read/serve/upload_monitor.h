@@ -10,7 +10,7 @@
 namespace tidepool {
 
 // Detects that a node's uplink is slow, and decides which requests the node then declines. See
-// journal/declining-owners.md.
+// journal/design/declining-owners.md.
 class UploadMonitor {
  public:
   // Measures one request from the time at which its blocks are ready until its destruction.
@@ -19,7 +19,7 @@ class UploadMonitor {
 
     UploadMonitor& monitor;
     const FetchRequest& request;
-    const void* connection;
+    uint64_t client_id;
     ScopedCount queued{monitor.queued_bytes_, CountMaskBytes(request.fields.blocks)};
     TimePoint start_time = monitor.clock_.Now();
     // The transfer is late after this time, which is longer on hosts that are short of CPU.
@@ -38,13 +38,16 @@ class UploadMonitor {
 
   // A slow node serves only as many bytes at once as it has delivered in time, and at growing
   // intervals one more request, which measures the link again.
-  bool ShouldDecline(const FetchRequest& request, const void* connection);
-  [[nodiscard]] bool is_slow() const { return slow_period_ && !slow_period_->only_connection; }
+  bool ShouldDecline(const FetchRequest& request, uint64_t client_id);
+  [[nodiscard]] bool is_slow() const { return slow_period_ && slow_period_->only_client_id == 0; }
+  [[nodiscard]] bool IsSlowTo(uint64_t client_id) const {
+    return is_slow() || (slow_period_ && slow_period_->only_client_id == client_id);
+  }
 
  private:
   struct SlowPeriod {
-    // While only one connection is slow, its receiver may be the cause, and others are served.
-    const void* only_connection = nullptr;
+    // While only one client is slow, it may itself be the cause, and others are served.
+    uint64_t only_client_id = 0;
     TimePoint start_time;
     TimePoint measurement_time;
     TimePoint late_time;  // The end of the latest late transfer.

@@ -9,7 +9,6 @@ namespace tidepool {
 namespace {
 
 constexpr Duration kMinHedgeDelay = 10ms;
-constexpr double kMaxBudgetBytes = 32 << 20;
 
 }  // namespace
 
@@ -32,8 +31,12 @@ ProgressMonitor::ProgressMonitor(StallDetector& detector, uint64_t byte_count)
       observation_time_(start_time_),
       is_bulk_(detector.fetch_backlog_ >= detector.min_bulk_backlog_) {
   if (detector_.fetch_backlog_ == byte_count) detector_.rate_.RecordBusyStart(start_time_);
-  const double earned_bytes = detector_.config_.hedge_budget * static_cast<double>(byte_count);
-  detector_.budget_bytes_ = std::min(kMaxBudgetBytes, detector_.budget_bytes_ + earned_bytes);
+  detector_.EarnHedgeBudget(byte_count);
+}
+
+void ProgressMonitor::InheritWait(TimePoint start_time) {
+  start_time_ = std::min(start_time_, start_time);
+  observation_time_ = std::min(observation_time_, start_time);
 }
 
 void ProgressMonitor::RecordQueueStart(const Hop& hop, TimePoint time) {
@@ -42,8 +45,19 @@ void ProgressMonitor::RecordQueueStart(const Hop& hop, TimePoint time) {
   queue_start_bytes_ = detector_.rate_.total_bytes();
 }
 
+void ProgressMonitor::RecordHopWait(Tier tier, std::string_view server, Duration min_duration) {
+  const TimePoint now = detector_.clock_.Now();
+  if (detector_.activity_ == nullptr || now - start_time_ < min_duration) return;
+  detector_.activity_->delays().AddDelay({{.kind = wire::DelayKind::HopWait,
+                                           .server = std::string(server),
+                                           .tier = std::to_underlying(tier)},
+                                          start_time_,
+                                          now});
+}
+
 void ProgressMonitor::RecordOwnPause(Duration duration, TimePoint progress_time) {
   start_time_ += duration;
+  if (waiter_start_time_) *waiter_start_time_ += duration;
   observation_time_ =
       std::min(std::max(observation_time_, progress_time) + duration, detector_.clock_.Now());
 }
@@ -55,13 +69,29 @@ void ProgressMonitor::RecordLostAttempt(const Hop& hop, TimePoint stall_start_ti
   detector_.health_.Suspect(hop.address, stall, std::exchange(hedged_bytes_, 0));
 }
 
+void ProgressMonitor::RecordTimeoutNotice() {
+  if (waiter_start_time_) return;
+  waiter_start_time_ = std::max(start_time_, detector_.clock_.Now() - kTimeoutNoticeDelay);
+}
+
+TimePoint ProgressMonitor::GetTimeoutNoticeTime(TimePoint progress_time) const {
+  if (waiter_start_time_) return *waiter_start_time_;
+  return is_bulk_ ? kNoDeadline : std::max(observation_time_, progress_time) + kTimeoutNoticeDelay;
+}
+
 StallDecision ProgressMonitor::GetNextAction(const Hop& hop, AttemptProgress progress) {
   const TimePoint now = detector_.clock_.Now();
   const RateEstimator& rate = detector_.rate_;
   const TimePoint stall_start = std::max(observation_time_, progress.stall_start_time);
   is_bulk_ |= detector_.fetch_backlog_ >= detector_.min_bulk_backlog_;
-  const TimePoint timeout_time = GetTimeoutTime(
-      start_time_, std::max(observation_time_, progress.progress_time), source_distance_, is_bulk_);
+  const TimePoint progress_time = std::max(observation_time_, progress.progress_time);
+  TimePoint timeout_time = GetTimeoutTime(start_time_, progress_time, source_distance_, is_bulk_);
+  // With a longer timeout than its waiters', each of them would read the source. Later progress
+  // ends that: all hops would time out together after each gap, and cancel each other's reads.
+  if (waiter_start_time_ && progress.progress_time < *waiter_start_time_ + kTimeoutNoticeDelay) {
+    timeout_time = std::min(timeout_time, GetTimeoutTime(*waiter_start_time_, progress_time,
+                                                         source_distance_, /*is_bulk=*/false));
+  }
 
   // Bypassing the host's node opens connections from every local process, so it starts later.
   const bool is_host_node = hop.kind == HopKind::kHostNode;
@@ -114,7 +144,8 @@ StallDecision ProgressMonitor::GetNextAction(const Hop& hop, AttemptProgress pro
   // A node that answers, but whose upstream makes no progress, still serves its hits.
   const bool is_stalled = now - stall_start >= kMinHedgeDelay || now >= late_time;
   if (is_stalled && detector_.activity_ != nullptr) {
-    detector_.activity_->RecordStall(now, hop.node_name, now - stall_start);
+    detector_.activity_->RecordStall(now, hop.node_name, now - stall_start,
+                                     connection.last_receive_time <= stall_start);
   }
   return {.has_timed_out = now >= timeout_time, .is_stalled = is_stalled};
 }

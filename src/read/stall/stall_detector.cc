@@ -6,6 +6,7 @@
 namespace tidepool {
 namespace {
 
+constexpr double kMaxBudgetBytes = 32 << 20;
 constexpr uint64_t kBulkBacklog = 12 << 20;
 // First contacts have a long tail, and the slowest ones are not yet among the samples.
 constexpr int kFirstContactTimeoutFactor = 8;
@@ -23,6 +24,11 @@ StallDetector::StallDetector(Clock& clock, RpcClient& rpc, ReadStats& stats,
       config_(config),
       min_bulk_backlog_(std::min(kBulkBacklog, buffer_limit / 4)),
       health_(clock, rpc, stats.suspected_peers, budget_bytes_) {}
+
+void StallDetector::EarnHedgeBudget(uint64_t byte_count) {
+  const double earned_bytes = config_.hedge_budget * static_cast<double>(byte_count);
+  budget_bytes_ = std::min(kMaxBudgetBytes, budget_bytes_ + earned_bytes);
+}
 
 LatencyClass StallDetector::ClassifyHop(const Hop& hop) const {
   if (hop.kind == HopKind::kHostNode) return LatencyClass::kHostNode;

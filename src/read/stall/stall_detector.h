@@ -7,6 +7,7 @@
 #include "read/activity.h"
 #include "read/read_stats.h"
 #include "read/routing/router.h"
+#include "read/stall/batch_failures.h"
 #include "read/stall/failover_window.h"
 #include "read/stall/peer_health.h"
 #include "read/stall/rate_estimator.h"
@@ -27,6 +28,13 @@ class StallDetector {
 
   PeerHealth& health() { return health_; }
   FailoverWindow& failover_window() { return failover_window_; }
+  BatchFailures& batch_failures() { return batch_failures_; }
+  [[nodiscard]] bool AcceptsBatch(const Address& address) const {
+    return !health_.IsSuspected(address) && !batch_failures_.IsSkipped(address);
+  }
+
+  // Adds the configured fraction of `byte_count` requested bytes to the hedge budget.
+  void EarnHedgeBudget(uint64_t byte_count);
 
   // Counts the bytes of one request to a node, with which other requests share the link.
   [[nodiscard]] ScopedCount TrackDownload(uint64_t byte_count) {
@@ -74,6 +82,7 @@ class StallDetector {
   SlidingQuantile<Duration, 32, 49> median_first_contact_;      // Of two samples, the lower.
   PeerHealth health_;
   FailoverWindow failover_window_;
+  BatchFailures batch_failures_{clock_, rpc_};
   TimePoint degraded_reply_time_ = TimePoint::min();
 };
 

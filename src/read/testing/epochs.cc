@@ -119,7 +119,10 @@ class EpochJob {
 
   Task<> ReadBatch(size_t host_index, Batch& batch) {
     const TimePoint start_time = cluster_.clock().Now();
+    PrefetchSchedule& schedule = hosts_[host_index].schedule;
+    schedule.RecordFetchStart(start_time);
     const Status status = co_await ReadSlices(cluster_, cluster_.hosts()[host_index], batch.slices);
+    schedule.RecordFetchEnd(cluster_.clock().Now());
     if (!status) status_ = status;
     batch.prefetches.CancelAll();
     batch_time_ += cluster_.clock().Now() - start_time;

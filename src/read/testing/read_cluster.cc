@@ -71,7 +71,8 @@ EngineProcess::EngineProcess(SimProcess& process, const ReadClusterOptions& opti
               .stats = stats,
               .cache = cache.get(),
               .node_name = member.name,
-              .role = member.role}),
+              .role = member.role,
+              .activity = options.records_activity ? &activity : nullptr}),
       server(process) {}
 
 ReadCluster::ReadCluster(const ReadClusterOptions& options)
@@ -129,6 +130,11 @@ Task<> ReadCluster::StartNode(ClusterMachine& machine) {
                                               machine.member, machine.node_stats, machine.arena);
   std::ignore = co_await node->cache->OpenFlash();
   node->engine.SetPlacement(placement_);
+  for (const Method method : machine.unknown_methods) {
+    node->server.RegisterStream(method, kAllRoles, [](ServerCall&) static -> Task<Status> {
+      co_return MakeError(ErrorCode::kInvalidArgument, "the server has no such RPC method");
+    });
+  }
   node->engine.RegisterMethods(node->server);
   for (const Address& address : {machine.member.addresses.front(), Address(kNodeSocket)}) {
     node->server.Listen(address, {.security = GetSecurity()}).value();
@@ -220,12 +226,12 @@ void ReadCluster::PutBlob(const std::string& key, Buffer content) {
 }
 
 Task<Status> ReadCluster::Read(ClusterMachine& host, ChunkPtr chunk, uint32_t offset,
-                               uint32_t length, Urgency urgency) {
+                               uint32_t length, SchedulingParameters scheduling) {
   length = std::min(length, chunk->length - offset);
   const Buffer destination =
       options_.shares_host_memory ? shared_destination_.Slice(0, length) : Buffer::Allocate(length);
   const Status status =
-      co_await host.client->engine.Read(chunk, offset, destination.span(), urgency);
+      co_await host.client->engine.Read(chunk, offset, destination.span(), scheduling);
   const Buffer expected = GetBlob(chunk->blob.key).Slice(chunk->offset + offset, length);
   if (status && AsString(destination.span()) != AsString(expected.span())) {
     co_return MakeError(ErrorCode::kInternal, "wrong bytes at offset {} of blob '{}'",

@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "cache/chunk_cache.h"
+#include "read/activity.h"
 #include "read/read_engine.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
@@ -40,6 +41,7 @@ struct ReadClusterOptions {
   // Gives all blocks the same content and maps all hosts' arenas to the same physical memory, so
   // that thousands of hosts fit in one process. A misplaced block then goes undetected.
   bool shares_host_memory = false;
+  bool records_activity = false;
 };
 
 // A ReadEngine and its dependencies: a client, or a node if `arena` is set.
@@ -51,6 +53,7 @@ struct EngineProcess {
   RpcClient rpc;
   std::unique_ptr<SourceStore> source;
   std::unique_ptr<ChunkCache> cache;
+  ActivityRecorder activity;
   ReadEngine engine;
   RpcServer server;
 };
@@ -64,6 +67,7 @@ struct ClusterMachine {
   std::shared_ptr<Arena> arena;
   std::unique_ptr<EngineProcess> node;    // Reset it to kill the node.
   std::unique_ptr<EngineProcess> client;  // Null on a regional machine.
+  std::vector<Method> unknown_methods;    // Its next node refuses them, as an earlier release does.
 };
 
 // Connections and bytes between hosts.
@@ -95,7 +99,7 @@ class ReadCluster {
 
   // Reads through the client of `host`, and fails with kInternal if the bytes are wrong.
   Task<Status> Read(ClusterMachine& host, ChunkPtr chunk, uint32_t offset = 0,
-                    uint32_t length = kChunkSize, Urgency urgency = {});
+                    uint32_t length = kChunkSize, SchedulingParameters scheduling = {});
 
   ClusterMachine& GetOwner(const Chunk& chunk);
   [[nodiscard]] uint64_t SumCounter(Counter ReadStats::* counter) const;

@@ -7,13 +7,16 @@ from tests.chaos.checker import (
     linearizability,
     overload,
     serial_order,
+    snapshots,
 )
 from tests.chaos.checker.versions import PublishedVersions
+from tests.chaos.history import History
 
 
 def check_history(history, *, clock_tolerance_s=0.0, checks_latency=True):
     """Returns the violations. Two processes' clocks may differ by `clock_tolerance_s`."""
-    versions = PublishedVersions(history)
+    states = snapshots.SavedStates(history)
+    versions = PublishedVersions(History([*history.operations, *states.list_publish_operations()]))
     return [
         *availability.check_run(history),
         *versions.violations,
@@ -25,6 +28,7 @@ def check_history(history, *, clock_tolerance_s=0.0, checks_latency=True):
         *serial_order.check_appends(history),
         *serial_order.check_acknowledged_appends(history),
         *serial_order.check_deleted_appends(history),
+        *snapshots.check_promises(states, clock_tolerance_s),
         *availability.check_errors(history, versions, clock_tolerance_s),
         *availability.check_completion(history),
         *overload.check_overloads(history, checks_latency),

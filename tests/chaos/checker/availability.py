@@ -20,6 +20,10 @@ _DOCUMENTED_ERRORS = {
     "verify": {"not_found"},
     "list_versions": {"not_found"},
     "list_pins": {"not_found"},
+    **{
+        f"snapshot_{call}": {"conflict"}
+        for call in ("join", "offer", "read", "vote", "begin", "submit", "wait", "wait_version")
+    },
 }
 
 
@@ -31,6 +35,8 @@ def check_errors(history, versions, clock_tolerance_s):
     for operation in history.operations:
         if not operation.error:
             continue
+        if operation.kind == "snapshot_read" and not operation.arguments["version"]:
+            continue  # Any error can mean that the snapshot is lost, which `survival` must allow.
         if operation.kind in ("read", "list_objects"):
             deletion_time = deletion_times.get(_get_version(operation), math.inf)
             is_deleted = deletion_time - clock_tolerance_s < operation.end

@@ -15,6 +15,11 @@ class Promise(enum.StrEnum):
     BACKPRESSURE = enum.auto()
     LINEARIZABILITY = enum.auto()
     RECLAMATION = enum.auto()
+    ONE_STATE = enum.auto()
+    NOT_DURABLE = enum.auto()
+    SURVIVAL = enum.auto()
+    NO_REGRESSION = enum.auto()
+    LINEAGE = enum.auto()
     VALID_RUN = enum.auto()  # No process crashed, and the history is complete enough to check.
 
 

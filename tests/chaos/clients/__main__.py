@@ -12,7 +12,15 @@ from functools import partial
 from pathlib import Path
 
 from tests.chaos.checker.promises import RECLAMATION_TIMEOUT_S, Promise
-from tests.chaos.clients import adapters, interfaces, interrupted, open_loop, publishing, reading
+from tests.chaos.clients import (
+    adapters,
+    interfaces,
+    interrupted,
+    open_loop,
+    publishing,
+    reading,
+    snapshot_rank,
+)
 from tests.chaos.clients.recorded_client import RecordedClient, retry_call
 from tests.chaos.history import Recorder
 
@@ -37,6 +45,7 @@ WORKLOADS = {
     "high_rate_reader": [open_loop.read_at_fixed_rate],
     "low_rate_reader": [open_loop.read_at_fixed_rate],
     "interrupted_writer": [interrupted.publish_with_signal],
+    "snapshot_rank": [snapshot_rank.run_rank],
     "read_back": [lambda context: reading.read_back_versions(context.client)],
 }
 

@@ -12,6 +12,7 @@ from tests.chaos.faults import (
     publish_scenarios,
     read_scenarios,
     service_faults,
+    snapshot_scenarios,
     source_scenarios,
     violations,
 )
@@ -23,7 +24,8 @@ OVERLAPPING_GROUPS = {
     "services": service_faults.FAULTS,
     "clients": client_faults.FAULTS,
 }
-DEFAULT_GROUPS = OVERLAPPING_GROUPS | {
+# The groups that `--duration` draws from by default. A new one would change every seed's faults.
+RANDOM_GROUPS = OVERLAPPING_GROUPS | {
     "reads": read_scenarios.SCENARIOS,
     "herds": herd_scenarios.SCENARIOS,
     "publishes": publish_scenarios.SCENARIOS,
@@ -31,6 +33,7 @@ DEFAULT_GROUPS = OVERLAPPING_GROUPS | {
     "catalog": catalog_scenarios.SCENARIOS,
     "sources": source_scenarios.SCENARIOS,
 }
+DEFAULT_GROUPS = RANDOM_GROUPS | {"snapshots": snapshot_scenarios.SCENARIOS}
 # These run only on request. An overload takes two minutes.
 GROUPS = DEFAULT_GROUPS | {
     "appends": append_scenarios.SCENARIOS,

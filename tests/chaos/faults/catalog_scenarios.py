@@ -36,6 +36,7 @@ async def _save_etcd_disks(cluster, keep_stopped, members=None):
 
 async def _restore_etcd_disks(cluster, members=None):
     members = members or cluster.metadata
+    cluster.recorder.record_event("catalog_loss")
     async with cluster.keep_killed(members, "etcd"):
         for directory in map(cluster.get_directory, members):
             shutil.rmtree(directory / "etcd")
@@ -45,7 +46,7 @@ async def _restore_etcd_disks(cluster, members=None):
 @contextlib.asynccontextmanager
 async def _publish_without_load(cluster):
     """Yields a new dataset while no other change, which would reveal a rollback, is made."""
-    async with publish_temporary_dataset(cluster) as dataset:
+    async with cluster.snapshot_job.keep_stopped(), publish_temporary_dataset(cluster) as dataset:
         with cluster.record_outage(cluster.hosts, recovery_s=0):
             async with cluster.keep_paused(cluster.hosts, *CONTINUOUS_WORKLOADS):
                 await cluster.clients[0].collect_garbage()

@@ -118,11 +118,12 @@ async def recreate_cached_dataset(cluster):
         await client.delete_version(dataset, get_first_number(dataset))
         await collect_until_removed(cluster, old_blobs)
         nodes = cluster.select_programs(cluster.caches, "node")
-        for node in nodes:
-            node.send_signal(signal.SIGTERM)  # A graceful stop saves the flash index.
-        await asyncio.gather(*(node.wait_for_exit() for node in nodes))
-        await client.publish_objects(dataset, {KEY: 12 * MIB})
-        await cluster.start_programs(cluster.caches, "node")
+        with cluster.record_action("stop", cluster.caches, programs=["node"]):
+            for node in nodes:
+                node.send_signal(signal.SIGTERM)  # A graceful stop saves the flash index.
+            await asyncio.gather(*(node.wait_for_exit() for node in nodes))
+            await client.publish_objects(dataset, {KEY: 12 * MIB})
+            await cluster.start_programs(cluster.caches, "node")
 
 
 async def corrupt_source_blob(cluster):

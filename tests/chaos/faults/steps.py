@@ -128,6 +128,7 @@ def find_data_blob(cluster, dataset):
 
 async def rebuild_catalog(cluster):
     """Erases the disk of every etcd member, and recovers the catalog from the source."""
+    cluster.recorder.record_event("catalog_loss")
     async with cluster.keep_killed(cluster.metadata, "etcd"):
         for endpoint in cluster.metadata:
             shutil.rmtree(cluster.get_directory(endpoint) / "etcd")

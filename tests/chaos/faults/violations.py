@@ -59,7 +59,23 @@ async def stall_reads(cluster):
     await read
 
 
+async def erase_snapshot_copies(cluster):
+    """Restarts every node without recording it, which has the effect of a snapshot freed early."""
+    job = cluster.snapshot_job
+    async with job.lock:
+        launch = await job.relaunch_job()
+        await launch.wait_for_version()
+        await launch.wait_for_plain_snapshot()
+        await job.kill_attempts()
+        for node in cluster.select_programs(cluster.hosts, "node"):
+            node.kill_process()
+            await node.wait_for_exit()
+        await cluster.start_programs(cluster.hosts, "node")
+        await (await job.launch_attempt()).wait_for_restore()
+
+
 FAULTS = [
+    erase_snapshot_copies,
     leak_process_pin,
     release_pin_of_live_reader,
     remove_deletion_record,  # Its recovery ends with an adoption, which a missing blob prevents.

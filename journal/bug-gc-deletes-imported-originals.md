@@ -1,7 +1,0 @@
-# `gc` deleted a user's file below `datasets/`
-
-- **Found by:** the model-run tester `tools`.
-- **Cause:** A directory of 32 hexadecimal digits sufficed for a blob.
-- **Fix:** The file name must be a blob's too.
-- **Cost:** None.
-- **Tests:** KeepsAFileThatHasNoBlobName.

@@ -1,8 +1,0 @@
-# A repeated `recover` forgot the numbers of the catalog that the first had emptied
-
-- **Found by:** the model-run tester `tools`.
-- **Cause:** They were only in memory.
-- **Fix:** They are saved in etcd before the fence.
-- **Cost:** One key for each dataset that lost a version.
-- **Tests:** InterruptedRecoveryKeepsTheNumbersOfTheReplacedCatalog.
-- **Resolved:** [A recovery starts an unused range of numbers](recovery-number-ranges.md), so it needs no evidence of the lost ones.

@@ -1,8 +1,0 @@
-# Pending pins in many datasets made `pin list` time out
-
-- **Found by:** The model-run tester `tcommands`.
-- **Symptom:** In a source outage with pending creations in 16 datasets, the list failed after 30 s. e71df29 answered.
-- **Cause:** It [waited 2 s for the record](bug-listed-pin-lost-in-recovery.md) of each dataset in turn.
-- **Fix:** It waits for all at once.
-- **Cost:** None.
-- **Test:** `PinTest.PendingPinsOfManyDatasetsDoNotFailTheList`.

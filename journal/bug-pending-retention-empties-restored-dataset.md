@@ -1,5 +1,0 @@
-# A pending deletion was written into a restored backup
-
-- **Found by:** the model-run tester `ttools`.
-- **Symptom:** With `--keep 1`, the backup's only version was deleted in favor of a lost successor.
-- **Cause, fix, cost and tests:** Those of [the pending commit](bug-pending-commit-corrupts-restored-backup.md).

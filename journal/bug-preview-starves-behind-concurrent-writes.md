@@ -1,8 +1,0 @@
-# `preview` and `copy` waited for another thread's later writes
-
-- **Found by:** the model-run tester `core`.
-- **Symptom:** A copy of one byte returned only when the other thread stopped writing.
-- **Cause:** A flush waited until no upload was pending.
-- **Fix:** It waits only for the uploads that began before it.
-- **Cost:** None.
-- **Test:** `BlobUploaderTest.FlushDoesNotWaitForLaterUploads`.

@@ -1,8 +1,0 @@
-# A refused commit made a restore drop a paused reader's pin
-
-- **Found by:** the model-run tester `trestores`, in [an earlier fix](bug-restore-after-etcd-move-drops-pins.md).
-- **Cause:** The commit left a later stamp on the restored disk. `recover` compared only the highest sequence, and took the
-  catalog for the older one.
-- **Fix:** It looks for the catalog's exact stamp, and compares the epoch numbers again.
-- **Cost:** None.
-- **Test:** RestoreOfAnEarlierEpochKeepsPinsAfterARefusedCommit.

@@ -1,7 +1,0 @@
-# A 3cccc37 job's fsspec writes failed after the metadata nodes' upgrade
-
-- **Found by:** the model-run tester `operator`.
-- **Cause:** Its commit method was removed.
-- **Fix:** Method 31 is served, with an absent `is_partial` as false.
-- **Cost:** One alias.
-- **Tests:** ServesTheCommitMethodOfAnEarlierClient.

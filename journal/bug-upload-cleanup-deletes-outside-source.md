@@ -1,8 +1,0 @@
-# The cleanup of uploads deleted files outside the source
-
-- **Found by:** the model-run tester `collection`.
-- **Symptom:** With `.tidepool-uploads` replaced by a link, a restart deleted old files of the link's target.
-- **Cause:** The removal of abandoned uploads followed the link.
-- **Fix:** It removes as collection does, without following a link below the root.
-- **Cost:** None.
-- **Test:** `test_shared_source.py::test_upload_cleanup_follows_no_link`.

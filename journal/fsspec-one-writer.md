@@ -1,171 +1,0 @@
-# One writer for each file that was read
-
-This replaces the rules of [fsspec-conflicts.md](fsspec-conflicts.md) from "What a write expects" on, and the wrappers of threads in
-[fsspec-delegation.md](fsspec-delegation.md).
-
-## Problem
-
-No call shows which read a written value derives from. The read sets guessed it from four events that ended a read, and each event had a
-losing program with the same calls as the correct one. Three such losses were open, each with an expected failure, and every fix had added
-a table: 1,210 lines, and wrappers of `Thread.start`, both thread pools, futures and the event loop. A queue consumer escaped a rollback for
-the same reason: no call names the transaction that it works for.
-
-## Options
-
-| Option | Result |
-|---|---|
-| Replace a file only in a transaction | Measured on a prototype: 13 of 18 ordinary programs fail, among them a pandas rerun, zarr and `CSVLogger` |
-| The last writer wins, and retention keeps the old version | Not built. Lost updates that were refused become silent |
-| Let no conflict end a read, and keep the other events | Built earlier, and rejected because it breaks the documented retry loop |
-| **Once a scope has read a file, one writer may change it, and nothing resets that** | Chosen. It breaks the same loop. That loop and the stale write make the same calls, so one must be refused |
-
-A remedy must exist, so the newest scope that has read the file decides. After a rollback, an instance accepts only the transaction's
-owner, and any writer in its own new transaction. That needs no knowledge of submitters.
-
-## What the prototype lost
-
-Its first version passed the ordinary programs and twelve random histories, and made nine tests lose data without an error.
-
-| Loss | Tests | Fix |
-|---|--:|---|
-| Several jobs pass through one pool thread, which was one writer | 5 | Each work item is a writer. The existing search for `_WorkItem.run` identifies it, so no pool is wrapped |
-| A worker hands the result of `exists` to another | 2 | A failed lookup is a record of the scope. Only its single caller can end it, so polling for a file works |
-| A signal handler assigns to a zarr array, which joins the interrupted transaction | 2 | The remaining wrapper passes that transaction on |
-
-Reading the prototype against its own claim found more, none of which was run against it. Each has a test now.
-
-| Fault | Fix |
-|---|---|
-| A write in a new scope also reset the process's record, so a value from before another process's change was accepted afterwards | Only the scopes that allow a change record it |
-| The first read was assumed to be the oldest. A zarr array's pinned view returns older content later | Reads that disagree make the record match nothing |
-| Every coroutine from `run_coroutine_threadsafe` shared its submitter's identity with all its tasks | Only zarr's and fsspec's blocking runners do |
-| Shared records held uncommitted states, which needed an undo log and an abort hook, and refused a signal handler's save of the same file | A draft keeps its records apart, and applies them at its commit |
-| A thread that a signal handler waits for joined the interrupted transaction | Another thread's change waits a second for the handler to return, and is then refused |
-| An array kept outdated metadata while the same thread changed it through another array | The instance remembers the metadata that it saw last, which is also what a pickle needs |
-| Two pool jobs wrote values from `latest` to a draft without a base | The first change there binds the file to its writer |
-
-Safety by work items has a price. Lightning's `AsyncCheckpointIO` saves in a new work item each time, so after a resume from `last.ckpt`
-its second save would be refused. Those items read nothing and run in order, so they belong to the main thread. Merging the items of any
-one-thread pool was rejected: that is the first loss above. A program's own pool must read the file in each save's transaction.
-
-Three false refusals would have blocked a sole writer for the life of the process, and have exemptions that erase nothing:
-
-- A monitor's first read is concurrent with a write, or the writer alternates between instances. The process remembers each file's last
-  change, which that writer may replace.
-- An array is removed and then filled by a pool. A removal leaves the name to any one writer in the process's scope.
-- A resumed job's own commit makes retention delete the version that dates the file. The last 1,024 numbered reads are resolved first.
-
-## Wrong guesses
-
-- A shard's expected absence, which protects it from PyTorch's cleanup, was first stored in the process's scope. Another save in the same
-  process then ended it, and the cleanup removed that save's shard. It now belongs to the instance.
-- The first version took a preview at each attempt to commit a named draft. A finished writer has none, so a repeated commit failed.
-  It also took two for each checked write, each of which uploads the buffered data.
-
-## What an independent test found
-
-The first version of the rule misidentified three writers, and each lost data. `test_fsspec_writers.py` has 16 cases that fail on it.
-
-| Wrong guess | Loss | Correction |
-|---|---|---|
-| pyarrow's threads work for the instance's creator | A pool job's `write_dataset` counted as the main thread's, which then erased it. A queued one committed after a rollback | They work for the only writer that waits in `write_dataset` or `copy_files` for that instance, and otherwise for a new writer |
-| Every thread without a `threading.Thread` is pyarrow's | An embedding server's threads were one writer, and could close each other's files | A thread is pyarrow's only if it has entered Python through pyarrow's handler or a `close` |
-| Only `ThreadPoolExecutor` has jobs | A `ThreadPool` job erased another's update, and committed the prefix of a failed submitter | Each job is a writer. The items in one chunk of `map` are one job, since the pool runs them as one call |
-
-| Option for pyarrow's threads | Result |
-|---|---|
-| Each callback is a new writer | Not built. It is safe, but refuses a second `write_dataset` after a read, and one with `delete_matching` after its removal |
-| The creator, until another writer uses the instance | Not built. With `overwrite_or_ignore`, a trace showed no call of the file system in the caller's thread |
-| A wrapper of `write_dataset` | Not built. It misses the call that imports the adapter, and a name that was imported earlier |
-| **Search the other threads for the waiting call** | Chosen. Signal detection and `copy_files` already search them. If pyarrow renames a function, the result is a refusal |
-
-The rule also refused two ordinary zarr programs, with no practical remedy: background saves with `mode="w"`, and the removal of an array
-that a pool had filled. Written metadata and the read of a partial chunk bind a file to a job, although the program has read nothing.
-18 cases of `test_fsspec_zarr_overwrites.py` failed.
-
-| Option | Result |
-|---|---|
-| Written metadata is no read | Not built. An attribute of a created array could erase another process's change, and the chunks stay refused |
-| A directory's listing is a read of its files | Not built. A program that has processed a file would remove another process's newer one |
-| **The removal of a whole array ignores the scope's other writers, unless the remover may be a reader** | Chosen. A record keeps the range of its readers' ids, which adds 6 bytes (8 exceeded the tested 80 bytes for each file, at 80.3). Another process's change is still refused |
-
-That is the one exception to the rule: if one writer reads an array and a second changes it, a third may remove it, as at 1f1213b.
-
-A process that another thread started during a transaction wrote outside it. Every open transaction now gives its token to each new
-process, whichever thread starts it. The price is a refusal of an unrelated process that writes the same dataset before the commit, or after a rollback.
-
-## Other event loops and visitors
-
-A second model-run test found three faults in those corrections.
-
-| Wrong guess | Result | Correction |
-|---|---|---|
-| A draft's copy of a record has all its readers | The commit dropped a thread that had read meanwhile, whose array removal then erased the commit | The commit merges the two ranges |
-| Every loop runs its tasks below `Handle._run` | Under uvloop, all tasks' pyarrow writes were the thread's, and all callbacks were one writer | The search matches the running tasks' coroutine frames. Each change of an unidentified callback is a new writer's |
-| pyarrow enters Python only through its handler or a `close` | Each call of a `file_visitor` was a new writer, so a manifest's second update was refused | A native thread that has entered the visitor of exactly one waiting call, with a `WrittenFile`, belongs to that caller |
-
-Three options were rejected without being built. Treating every coroutine frame as an unknown task would refuse a second `write_dataset` in IPython, which runs
-cells in a coroutine. Matching a visitor by the instance that it writes to would attribute it to another caller of that instance. Making each call of a uvloop
-callback a new opener would refuse every `close` there.
-
-Callbacks without a `Handle` could still close each other's files, because the loop was their opener. The opener is now the callback's `Context`: `ContextVar.reset`
-rejects a token in any other one, including a copy. The guess that this is exact was wrong. In uvloop 0.22.1 it separated `call_soon` and `call_later` callbacks,
-but one protocol's `connection_made`, `data_received`, `eof_received` and `connection_lost` shared a `Context`, as did one reader's calls. So the identity also expires,
-through a `call_soon` at its first use. Each change remains a new writer's.
-
-Two expected failures in `test_fsspec_writers.py` remain, each with a control (`test_local_file_system_*`) in which local files lose the same data:
-
-- Callbacks that share a `Context` and run before the expiry are one opener. The loop reports no boundary between them.
-- If no `asyncio.Runner` runs the loop, the callbacks' pyarrow writes are the thread's. pyarrow's threads can read neither the caller's `Context` nor its running loop.
-
-A scheduler other than asyncio is one writer, like a queue's consumer. The tests use a loop without `Handle._run`, since uvloop is no dependency.
-
-## Memory
-
-The prototype stored a Python object for each file. Records are again packed into hash buckets, in 57 bytes when this was measured, and now in 63. Growth of the anonymous resident
-memory for each file, after `cat_file` of 500,000 empty files, in three runs of each, on a busy machine:
-
-| Instance | 1f1213b | Now | CPU time at 1f1213b | Now |
-|---|--:|--:|--:|--:|
-| From `fsspec.filesystem` | 304 to 319 bytes | 161 to 178 bytes | 83 to 97 µs | 53 to 62 µs |
-| From a URL | 324 to 330 bytes | 98 bytes | 84 to 94 µs | 48 to 50 µs |
-
-The excess over the records was not profiled. The buckets grow by reallocation.
-
-## What remains
-
-| Program | Why no rule separates it |
-|---|---|
-| One writer stores two values from one read, and erases the first | A job that resumes and then saves twice makes the same calls. Local files and s3fs do the same |
-| A value is carried into a new scope that reads the file, as zarr does for a partial chunk | The remedy makes the same calls. At 1f1213b a transaction was no scope, so this was refused there |
-| One writer reads a zarr array, a second changes it, and a third overwrites it with the first one's values | A job that validates an array in a pool and then overwrites it with new values makes the same calls. 1f1213b loses the update too |
-| Another process restores exactly the content that a scope expects | States are fingerprints of content. The write erases only that content |
-| Another thread writes by URL for a transaction, or an earlier thread submits a process pool's task for it | It is outside the transaction. `test_process_pool_serves_another_thread_during_a_transaction` is an unrelated thread with the same calls |
-| A queue's consumer, or one chunk of `ThreadPool.map`, stores two values from one read | It is one writer, as in the first row |
-
-The second row's two histories, where `array[0]` is 0 at first:
-
-| Step | Remedy for a constant | Stale value | Calls of the file system |
-|---|---|---|---|
-| 1 | `assert array[0] == 0` | `value = array[0]` | Read `c/0` |
-| 2 | Another thread sets `array[0] = 100` | The same | Read and write `c/0` |
-| 3 | In a transaction, `array[0] = 1` | In a transaction, `array[0] = value + 1` | Read `c/0`, and write the same bytes |
-
-zarr receives equal arguments, so even a wrapper of zarr could not separate them. Ignoring zarr's own read in step 3 would refuse both, and with
-them the remedy of one transaction for each assignment. The read also looks like any other, unless the adapter inspects zarr's coroutines.
-`test_constant_assignment_after_another_threads` shows the remedy, and `test_element_from_before_a_transaction_conflicts` is the expected failure.
-
-## Whether the tests can fail
-
-`test_fsspec_histories.py` lets three threads and another process write values from any earlier read.
-
-| Removed code | Seeds of 8 that fail | Also fails |
-|---|--:|---|
-| The comparison of writers | 8 | Not run |
-| A repeated read keeps the first | 7 | Not run |
-| Only the scopes that allow a change record it | 6 | `test_new_scope_does_not_reset_the_process_scope` |
-| Reads that disagree match nothing | 0 | `test_later_read_of_an_older_view_conflicts` |
-| Work items as writers | Not run | The five tests of one pool thread |
-| The exemption of `AsyncCheckpointIO` | Not run | `test_lightning_logs_saves_and_resumes` |
-
-The tests of the blocking runners, of a handler's thread and of an older array also fail without their code.

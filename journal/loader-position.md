@@ -1,91 +1,0 @@
-# Immutable samples, and a position for each loader
-
-This replaces the design of [dataset-epochs.md](dataset-epochs.md).
-
-## Problem
-
-The iterable dataset held the position, and read its caller from the call stack.
-
-| Use | Result |
-|---|---|
-| Lightning resumes mid-epoch with more ranks or a larger batch | 32 of the remaining 56 samples |
-| Lightning validates after its sanity check | The check's batches are missing |
-| Accelerate, with the dataset behind a prefetch thread, whose stack shows no Accelerate | Half of the samples |
-| Lightning's tensor parallelism | The ranks of one replica get different batches |
-| Ranks open `@latest` around a publish | 232 duplicates |
-| `index.json` or a `.npy` header among the objects | They become tokens |
-
-## Decisions
-
-**The map-style samples are `dataset.get_samples()`, not the dataset.** `torch.utils.data.DataLoader(dataset)` used to shuffle and split by
-rank. A map-style dataset cannot tell that call from a legitimate one, so it would silently give every rank all
-samples in order. The dataset therefore raises there, and keeps only the options and a reference to its loaders' positions.
-
-**A loader copies its position from the dataset when it first moves.** Copying at construction repeats samples if two
-loaders are created first and used in turn. Copying at first use loses samples if another loader takes a look in between. The
-second is what released programs got, so it stays, and its ambiguous mid-epoch case is refused. `dataset.state_dict()` is refused
-while live loaders disagree. Garbage collection thus decides only between an error and the released result.
-
-**Lightning supplies the rank.** Our sampler used to be a `DistributedSampler`, which turned off Lightning's own. Now Lightning wraps it and
-rebuilds the loader, and the wrapper's `rank` and `num_replicas` are the data-parallel ones. The rebuilt loader must share the
-original's position, and inside a hook Lightning passes on no object of ours except the batch size, so that is an `int` subclass with a reference.
-
-**Accelerate keeps the interleaved batch sampler**, since `prepare` is in released programs. torchdata loads a state in the workers, so worker 0
-sends it back through a pipe. That replaces the shared file and its locks.
-
-**Ranks agree through the process group's store.** A collective would hang a job in which only some ranks read. The first rank's version wins by
-`compare_set`. Ranks that already hold different `Version`s are refused, since a subclass cannot be rebuilt on another one.
-
-**Objects that are not tokens are refused, not skipped.** Skipping would change a released program's samples silently, and any list of
-known names is incomplete, so a listing must have one file extension. Some corpora name raw arrays `.npy`, so the magic bytes decide.
-Reading every header would take a request for each of millions of objects: 32 are inspected at the start, and the others when a window within their first 128 bytes is read.
-
-## Lightning's counters
-
-Lightning restores its own epoch and batch counters, and decides from them whether to restore the loader. Five resumes gave wrong samples:
-
-| Checkpoint | Lightning's behavior |
-|---|---|
-| Within an epoch, resumed with more ranks or a larger batch | It ends the epoch when the old count reaches the new `len(loader)` |
-| After the last batch of an epoch | It does not count the next epoch's start, so later checkpoints look like an epoch's end and restore no loader |
-| At the end of an epoch, with `max_steps` | It keeps the finished epoch's count, and omits most of the next epoch |
-| After `max_steps` or `should_stop` interrupted an epoch | It counts the epoch as processed, and omits the rest |
-| Within a step, as after an exception | It repeats the step, but the loader has moved past its batch |
-
-| Option | Result |
-|---|---|
-| A longer `len` after a restore | Lightning fixes its limit before it loads the state |
-| A loader without `len` | It is read one batch ahead, which breaks the state |
-| A function that the user calls in `on_train_start`, and a refusal without it (1e81097) | It fixed the first row only. In the last of `max_epochs`, Lightning returns before that hook |
-| The loader finds the fit loop on the call stack (7eb9915, a6a26f6) | It fixed the next three rows, with private attributes and a replaced method. Removed |
-| A callback that the user adds | Not built. Every released program would have to change, and the loader cannot refuse a fit that never iterates it |
-| A callback from the entry point `callbacks_factory` | Chosen. It fixes all five, and needs no change to a program |
-
-The callback saves the epoch, batch count and positions of the last trained batch. `on_load_checkpoint` rewrites the checkpoint's counters from them, and
-`on_train_start` restores the loaders. Only then is the new `len` known, so it moves the batch count through `trainer.fit_loop`. No name that it uses
-starts with an underscore, but Lightning does not document the keys of `checkpoint["loops"]` or the members of `fit_loop`. The tests ran with 2.5.6 and 2.6.6.
-
-The entry point has a cost: every `Trainer` in the environment imports `tidepool` and logs a line. The callback therefore lives outside `tidepool.torch`, whose import
-refuses an older PyTorch. If a program removes it, the loader refuses the resume, which it recognizes by a `set_epoch` between `iter` and the first batch.
-
-A randomized test chains five runs with random hooks, stop points, limits, validation intervals and layouts, and compares them with an independent model. One of the first
-700 seeds failed: after a change of the layout, the count can be 0 within an epoch, which I had taken to mean an epoch's start.
-
-Commit 3cccc37 saved no such point, so it is inferred. 443 checkpoints that its loader wrote between steps, also in resumed runs, all resumed exactly.
-One from within a step continues after that step's batch, as it did before, since the earlier position was not saved.
-
-## Verification
-
-tests/python/loader_states has states and a Lightning checkpoint that commit 3cccc37 wrote, with the batches that it read afterwards.
-
-31 small programs also ran on the `tidepool.torch` of that commit and on this one, with states of a 150 MiB dataset among them.
-They gave the same samples or the error that names the upgrade step, except:
-
-| Program | Result |
-|---|---|
-| `ChainDataset` | An assertion of PyTorch, because the datasets had become map-style. By the code, a subclass whose `__iter__` is a generator got `None` as each sample. Datasets are an `IterableDataset` again, whose `__iter__` raises |
-| A new shuffled run | The block order, as intended. A run that resumes by skipping batches has no state to show its order, and needs `shuffle="full"` |
-| Two live loaders of one dataset, used in turn | Each continues from its own position, where they shared one. It cannot be told from an evaluation pass, which must not move the training position |
-
-Two of these results were later fixed: [the checkpoint within a step](bug-checkpoint-without-resume-point-omits-batch.md) and
-[the two loaders](bug-two-loaders-repeat-samples.md).

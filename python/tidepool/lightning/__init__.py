@@ -1,0 +1,1 @@
+"""The Lightning connector. Every `Trainer` loads its entry points, so this file imports nothing."""

@@ -1,0 +1,1 @@
+"""The dataset formats that need a stored index, and that index."""

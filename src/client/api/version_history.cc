@@ -1,0 +1,116 @@
+// The methods of Client that work on the list of a dataset's versions.
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "client/api/client_impl.h"
+#include "client/manifest/usage_counter.h"
+
+namespace tidepool {
+namespace {
+
+// An empty `draft` matches every version.
+Result<uint64_t> FindNewestNumber(const std::vector<VersionInfo>& versions,
+                                  std::string_view dataset, std::string_view draft) {
+  for (const VersionInfo& version : versions | std::views::reverse) {
+    if (draft.empty() || version.draft == draft) return version.number;
+  }
+  if (draft.empty())
+    return MakeError(ErrorCode::kNotFound, "dataset '{}' has no versions", dataset);
+  return MakeError(ErrorCode::kNotFound,
+                   "dataset '{}' has no version {:?}: expected a positive number, \"latest\" or "
+                   "the draft name of a visible version",
+                   dataset, draft);
+}
+
+Result<Draft> BeginRollback(const Client& client, std::string_view dataset, uint64_t version) {
+  return client.Publish(dataset,
+                        {.draft = std::format("rollback-to-{}", version), .base_version = version});
+}
+
+// Omits the versions that are deleted before they are opened.
+Result<std::vector<VersionUsage>> MeasureVersions(const Client& client,
+                                                  const std::vector<VersionInfo>& versions,
+                                                  std::optional<uint64_t> version) {
+  UsageCounter counter;
+  std::vector<VersionUsage> usages;
+  for (const VersionInfo& info : versions) {
+    const Result<Version> opened = client.Open(info.dataset, {.version = info.number});
+    if (!opened && opened.error().code == ErrorCode::kNotFound) continue;  // Deleted meanwhile.
+    const Status counted = opened.and_then(std::bind_front(AddVersionUsage, std::ref(counter)));
+    if (!counted) return std::unexpected(counted.error());
+    if (version.value_or(info.number) != info.number) continue;
+    const Result<uint64_t> cached_bytes = opened->CountCachedBytes();
+    if (!cached_bytes) return std::unexpected(cached_bytes.error());
+    usages.push_back({.version = info, .cached_bytes = *cached_bytes});
+  }
+  for (VersionUsage& usage : usages) {
+    usage.unique_bytes = counter.GetUniqueBytes(usage.version.number);
+    usage.shared_bytes = usage.version.total_bytes - usage.unique_bytes;
+  }
+  return usages;
+}
+
+}  // namespace
+
+Result<uint64_t> Client::ResolveVersion(std::string_view dataset, std::string_view version) const {
+  if (!IsDraftName(version)) return ParseVersionNumber(version);
+  return ListVersions(dataset).and_then(std::bind_back(FindNewestNumber, dataset, version));
+}
+
+Result<DatasetPath> Client::ResolvePath(std::string_view text) const {
+  return ParseDatasetPath(text, std::bind_front(&Client::ResolveVersion, this));
+}
+
+Result<VersionInfo> Client::RollBack(std::string_view dataset, uint64_t version) const {
+  if (version == kLatestVersion) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a rollback needs a version number or a draft name, such as {}@1", dataset);
+  }
+  return BeginRollback(*this, dataset, version).and_then([](Draft draft) {
+    return draft.Commit();
+  });
+}
+
+Result<VersionInfo> Client::RollBack(const DatasetPath& path) const {
+  if (path.draft.empty()) return RollBack(path.dataset, path.version);
+  Result<uint64_t> resolved = ResolveVersion(path.dataset, path.draft);
+  while (resolved) {
+    const uint64_t number = *resolved;
+    Result<Draft> draft = BeginRollback(*this, path.dataset, number);
+    // The draft conflicts with later versions, but the name may have moved before it began.
+    resolved = ResolveVersion(path.dataset, path.draft);
+    if (resolved == number) return draft.and_then([](Draft& begun) { return begun.Commit(); });
+    if (draft) std::ignore = draft->Abort();
+  }
+  return std::unexpected(resolved.error());
+}
+
+Result<VersionInfo> Client::MarkComplete(std::string_view dataset) const {
+  const Result<VersionInfo> latest =
+      Open(dataset).transform([](const Version& version) { return version.GetInfo(); });
+  // A duplicate would displace an earlier save from the retention.
+  if (!latest || !latest->is_partial) return latest;
+  return Publish(dataset, {.base_version = kLatestVersion}).and_then([](Draft draft) {
+    return draft.Commit({}, {.is_partial = false});
+  });
+}
+
+Result<std::vector<VersionUsage>> Client::MeasureUsage(std::string_view dataset,
+                                                       std::optional<uint64_t> version,
+                                                       std::string_view draft) const {
+  while (true) {
+    const Result<std::vector<VersionInfo>> versions = ListVersions(dataset);
+    if (!versions) return std::unexpected(versions.error());
+    if (!version) return MeasureVersions(*this, *versions, version);
+    const Result<uint64_t> number =
+        version == kLatestVersion ? FindNewestNumber(*versions, dataset, draft) : *version;
+    auto usages =
+        number.and_then([&](uint64_t value) { return MeasureVersions(*this, *versions, value); });
+    if (!usages || !usages->empty()) return usages;
+    if (version != kLatestVersion)
+      return MakeError(ErrorCode::kNotFound, "dataset '{}' has no version {}", dataset, *version);
+  }
+}
+
+}  // namespace tidepool

@@ -1,0 +1,106 @@
+#include "meta/recovery/adoption.h"
+
+#include <set>
+#include <utility>
+
+#include "format/blob_name.h"
+#include "meta/records/ownership.h"
+#include "meta/records/source_records.h"
+#include "meta/recovery/epoch_merge.h"
+
+namespace tidepool {
+namespace {
+
+// Each epoch has one suffix, except in a cluster whose first release ended attempt ids with random
+// digits. Beyond this count, the empty suffix stands for all.
+constexpr size_t kMaxSuffixCount = 1000;
+
+Task<Result<std::vector<std::string>>> ListInheritedSuffixes(ServiceContext& context) {
+  const Ownership ownership(context.epoch(), {});
+  std::set<std::string> suffixes;
+  const auto add_page = [&](std::vector<SourceObject> page) -> Task<Status> {
+    for (const SourceObject& blob : page) {
+      if (!IsBlobName(blob.key) || suffixes.contains("")) continue;
+      const std::string_view attempt = GetBlobAttempt(blob.key);
+      if (!ownership.CanAdopt(attempt)) continue;
+      suffixes.emplace(attempt.substr(attempt.size() - kAttemptSuffixLength));
+      if (suffixes.size() > kMaxSuffixCount) suffixes = {""};
+    }
+    co_return {};
+  };
+  const Status status =
+      co_await ForEachSourcePage(context.source, std::string(kDatasetsPrefix), add_page);
+  co_return status.transform([&] { return std::vector(std::from_range, suffixes); });
+}
+
+// A deleted version may be the last readable one.
+Task<Status> CheckVersionsAreReadable(ServiceContext& context, const DatasetState& state) {
+  std::set<uint64_t> pinned_numbers;
+  for (const NamedPinRecord& pin : state.GetRecords<NamedPinRecord>()) {
+    if (!pin.IsTombstone()) pinned_numbers.insert(pin.version);
+  }
+  std::vector<const VersionRecord*> versions;
+  for (const VersionRecord& version : state.GetRecords<VersionRecord>()) {
+    if (version.IsVisible() ||
+        (version.state == VersionState::kDeleted && pinned_numbers.contains(version.number)))
+      versions.push_back(&version);
+  }
+  const Result<UnreadableVersions> unreadable =
+      co_await FindUnreadableVersions(context, state.name, versions);
+  if (!unreadable || unreadable->empty()) co_return DiscardValue(unreadable);
+  const auto& [number, cause] = *unreadable->begin();
+  co_return MakeError(
+      ErrorCode::kConflict,
+      "cannot adopt, because {}@{} is unreadable: restore the blobs, or delete the version and "
+      "release its pins: {}",
+      state.name, number, cause);
+}
+
+Task<Status> CheckCatalogMatchesSource(ServiceContext& context) {
+  const auto states = co_await context.datasets.ReadAllStates();
+  if (!states) co_return DiscardValue(states);
+  for (const DatasetStatePtr& state : *states) {
+    if (Status status = co_await CheckVersionsAreReadable(context, *state); !status)
+      co_return status;
+  }
+  const auto unmerged = co_await FindUnmergedRecord(context.source, context.epoch());
+  if (!unmerged) co_return DiscardValue(unmerged);
+  if (const std::optional<AddedRecord>& record = *unmerged) {
+    co_return MakeError(
+        ErrorCode::kConflict,
+        "cannot adopt, because the catalog lacks {:?} of another epoch: merge it "
+        "with `tidepool recover --accept-loss`{}",
+        record->key,
+        record->is_indexed
+            ? ""
+            : ". It has no index entry, so if you have restored nothing, it is of a change that a "
+              "recovery has interrupted, and you may delete it instead");
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Status> AdoptInheritedData(ServiceContext& context, wire::AdoptRequestT request) {
+  if (request.epoch_id != context.epoch().id) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "epoch {:?} is not the current one, {}, so a recovery has followed the "
+                        "confirmation: run `tidepool gc --adopt` again",
+                        request.epoch_id.substr(0, 64), context.epoch().id);
+  }
+  if (!context.epoch().IsRecovered()) co_return {};
+  if (Status status = co_await context.watermarks.CheckSource(); !status) co_return status;
+  // The listing precedes the checks, so they see the records that were restored with its blobs.
+  Result<std::vector<std::string>> suffixes = co_await ListInheritedSuffixes(context);
+  if (!suffixes) co_return DiscardValue(suffixes);
+  if (Status status = co_await CheckCatalogMatchesSource(context); !status) {
+    // After a takeover during the checks, their remedies would damage the new cluster's records.
+    const Status source_status = co_await context.watermarks.CheckSource();
+    co_return source_status ? status : source_status;
+  }
+  const AdoptionRecord adoption{context.epoch().id, *std::move(suffixes)};
+  co_return DiscardValue(
+      co_await context.catalog.Execute({.puts = {{kAdoptionKey, EncodeRecord(adoption)}}}));
+}
+
+}  // namespace tidepool

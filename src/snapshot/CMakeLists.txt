@@ -1,0 +1,1 @@
+tidepool_add_module(snapshot DEPENDS tidepool_client TEST_DEPENDS tidepool_sim)

@@ -1,0 +1,1 @@
+tidepool_add_module(stalls DEPENDS tidepool_control tidepool_read TEST_DEPENDS tidepool_sim)

@@ -1,0 +1,240 @@
+"""`publish_directory`, `open_directory`, and the examples that use them."""
+
+import contextlib
+import random
+import shutil
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import tidepool
+from tests.support.documentation import extract_example
+from tests.support.trees import read_tree, write_tree
+from tidepool import directories
+
+EXAMPLES_DIRECTORY = Path(__file__).parents[3] / "examples"
+
+
+@pytest.fixture
+def parent(tmp_path, monkeypatch):
+    """The default parent of the temporary directories."""
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "parent"))
+    return tmp_path / "parent"
+
+
+def test_manual_example():
+    exec(extract_example("directories.md", "python"), {})
+
+
+def test_round_trip_leaves_no_files(dataset, parent, tmp_path, monkeypatch):
+    monkeypatch.setattr(directories, "_BATCH_SIZE", 1000)
+    files = {"a/ü b": random.Random(0).randbytes(50_001), "a/c/empty": b"", "ab": b"1"}
+    (tmp_path / "outside").write_bytes(b"target")
+    with tidepool.publish_directory(dataset, draft="final") as directory:
+        write_tree(directory, files)
+        (directory / "link").symlink_to(tmp_path / "outside")
+    with tidepool.open_directory(f"{dataset}@final") as directory:
+        assert read_tree(directory) == files | {"link": b"target"}
+    with tidepool.open_directory(f"tidepool://{dataset}@1/a/") as directory:
+        assert read_tree(directory) == {"ü b": files["a/ü b"], "c/empty": b""}
+    with pytest.raises(tidepool.NotFoundError), tidepool.open_directory(f"{dataset}/ab"):
+        pass
+    assert not list(parent.iterdir())
+    assert (tmp_path / "outside").exists()
+
+
+@pytest.mark.parametrize("error_type", [KeyboardInterrupt, tidepool.NotFoundError])
+def test_failed_or_empty_block_publishes_nothing(client, dataset, parent, error_type):
+    with pytest.raises(error_type), tidepool.publish_directory(dataset) as directory:
+        if error_type is KeyboardInterrupt:
+            (directory / "file").write_text("prefix")
+            raise KeyboardInterrupt
+    assert client.list_drafts(dataset) == list(parent.iterdir()) == []
+    with pytest.raises(tidepool.NotFoundError):
+        client.list_versions(dataset)
+
+
+@pytest.mark.parametrize("cause", ["still writes", "Orbax", "changed", "broken", "fenced"])
+def test_failed_publish_keeps_the_files(client, dataset, parent, start_process, monkeypatch, cause):
+    write_directory = tidepool.Draft.write_directory
+
+    def write_and_change(draft, directory):
+        write_directory(draft, directory)
+        (directory / "late").write_text("late")
+
+    with (
+        pytest.raises(tidepool.TidepoolError, match=cause) as failure,
+        tidepool.publish_directory(dataset, draft="name") as directory,
+    ):
+        (directory / "file").write_text("content")
+        if cause == "still writes":
+            script = 'exec 3>>"$0"; echo; read line'
+            start_process("sh", "-c", script, directory / "file").stdout.readline()
+        elif cause == "Orbax":
+            (directory / "state.orbax-checkpoint-tmp").mkdir()
+        elif cause == "changed":
+            monkeypatch.setattr(tidepool.Draft, "write_directory", write_and_change)
+        elif cause == "broken":
+            (directory / "link").symlink_to("absent")
+        else:
+            client.publish(dataset, draft="name").abort()
+    assert str(directory) in failure.value.__notes__[0]
+    with pytest.raises(tidepool.NotFoundError), tidepool.open_directory(dataset):
+        pass
+    assert (directory / "file").read_text() == "content"
+    assert client.list_drafts(dataset) == []
+
+
+def test_next_call_removes_the_directory_of_a_killed_process(dataset, parent, start_process):
+    program = f"""
+import tidepool
+with tidepool.publish_directory({dataset!r}, parent_directory={str(parent)!r}) as directory:
+    (directory / "file").write_text("prefix")
+    print(directory, flush=True)
+    input()
+"""
+    process = start_process(sys.executable, "-c", program)
+    other_directory = Path(process.stdout.readline().strip())
+    with tidepool.publish_directory(dataset) as directory:
+        (directory / "file").write_text("whole")
+    assert (other_directory / "file").exists()
+    process.kill()
+    process.wait()
+    with tidepool.open_directory(dataset) as directory:
+        assert read_tree(directory) == {"file": b"whole"}
+    assert not list(parent.iterdir())
+
+
+def test_call_keeps_the_active_directory_of_another_host(dataset, parent, start_process):
+    program = f"""
+import fcntl, tidepool
+from tidepool import _temporary_directories
+fcntl.flock = lambda *_: None  # A host-local lock is invisible to this test's host.
+_temporary_directories._read_boot_id = lambda: "other-host"
+with tidepool.publish_directory({dataset!r}, parent_directory={str(parent)!r}) as directory:
+    (directory / "first").write_text("1")
+    print(flush=True)
+    input()
+    directory.mkdir(parents=True, exist_ok=True)  # As `save_pretrained` does.
+    (directory / "second").write_text("2")
+"""
+    process = start_process(sys.executable, "-c", program)
+    process.stdout.readline()
+    with tidepool.publish_directory(f"{dataset}-other") as directory:
+        (directory / "file").write_text("whole")
+    process.communicate("\n")
+    with tidepool.open_directory(dataset) as directory:
+        assert read_tree(directory) == {"first": b"1", "second": b"2"}
+
+
+def test_named_writers_form_one_version(client, dataset, parent):
+    writers = ["rank-0", "rank-1", "rank-2"]
+    drafts = [
+        client.publish(dataset, draft="step", attempt_token="1", writer=each) for each in writers
+    ]
+    for name, draft in zip(writers, drafts, strict=True):
+        if name == "rank-2":
+            with pytest.raises(tidepool.ConflictError, match="has not finished"):
+                drafts[0].commit(writers)
+        with tidepool.publish_directory(draft) as directory:
+            if name != "rank-1":
+                (directory / name).write_text(name)
+    with tidepool.open_directory(drafts[0].commit(writers).path) as directory:
+        assert read_tree(directory) == {"rank-0": b"rank-0", "rank-2": b"rank-2"}
+
+
+@pytest.mark.parametrize("key", ["../outside", "/outside", "a//b"])
+def test_download_refuses_a_key_that_is_no_relative_path(publish_objects, parent, key):
+    with (
+        pytest.raises(tidepool.InvalidArgumentError, match="relative path"),
+        tidepool.open_directory(publish_objects({key: b"1"})),
+    ):
+        pass
+    assert not list(parent.iterdir())
+
+
+def test_download_refuses_a_version_above_the_free_space(publish_objects, parent, monkeypatch):
+    usage = shutil.disk_usage("/")._replace(free=9)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    with (
+        pytest.raises(tidepool.StorageFullError, match="needs 10 bytes"),
+        tidepool.open_directory(publish_objects({"file": bytes(10)})),
+    ):
+        pass
+
+
+def test_orbax_example_resumes_exactly(dataset):
+    pytest.importorskip("orbax.checkpoint")
+
+    def run_example(name, step_count):
+        command = [sys.executable, EXAMPLES_DIRECTORY / "orbax_checkpoints.py", name, step_count]
+        return subprocess.check_output(command, text=True).splitlines()
+
+    assert run_example(dataset, "7")[:5] + run_example(dataset, "10") == run_example(
+        f"{dataset}-whole", "10"
+    )
+
+
+@pytest.mark.parametrize("host_count", [1, 2])
+def test_trainer_example_resumes_exactly(
+    client, dataset, tmp_path, start_ranks, monkeypatch, host_count
+):
+    pytest.importorskip("transformers")
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+    monkeypatch.setenv("HF_HUB_DISABLE_TELEMETRY", "1")
+    # Each rank is the first of its host, and has its own output directory.
+    # `Trainer` cannot resume on the device "cpu:0", which is the default with several ranks.
+    (launcher := tmp_path / "launch.py").write_text(f"""
+import os, runpy, sys
+os.environ.update(LOCAL_RANK="0", LOCAL_WORLD_SIZE="1", ACCELERATE_TORCH_DEVICE="cpu")
+sys.argv[2] += os.environ["RANK"]
+runpy.run_path({str(EXAMPLES_DIRECTORY / "hugging_face_trainer.py")!r}, run_name="__main__")
+""")
+    for name, step_count in [(dataset, 5), (dataset, 10), (f"{dataset}-whole", 10)]:
+        ranks = start_ranks(
+            host_count, launcher, name, tmp_path / f"{name}-{step_count}", step_count
+        )
+        assert [rank.wait() for rank in ranks] == [0] * host_count
+    assert [info.draft for info in client.list_versions(dataset)] == [
+        "checkpoint-5",
+        "checkpoint-10",
+    ]
+    with client.open(f"{dataset}-model") as resumed, client.open(f"{dataset}-whole-model") as whole:
+        assert resumed.read("model.safetensors") == whole.read("model.safetensors")
+
+
+@pytest.mark.parametrize("target", ["cache", "cache/weights"])
+def test_open_file_behind_a_symbolic_link_is_refused(dataset, tmp_path, target):
+    (tmp_path / "cache").mkdir()
+    with (
+        (tmp_path / "cache/weights").open("wb"),
+        pytest.raises(tidepool.ConflictError, match="still writes"),
+        tidepool.publish_directory(dataset, parent_directory=tmp_path) as directory,
+    ):
+        (directory / "link").symlink_to(tmp_path / target)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a writer that has ended")
+def test_idle_background_writer_does_not_leave_an_incomplete_version(dataset, parent):
+    may_continue = threading.Event()
+
+    def write_second_file(directory):
+        may_continue.wait()
+        with contextlib.suppress(FileNotFoundError):
+            (directory / "second").write_text("2")
+
+    with ThreadPoolExecutor(1) as executor:
+        try:
+            with tidepool.publish_directory(dataset) as directory:
+                (directory / "first").write_text("1")
+                executor.submit(write_second_file, directory)
+        except tidepool.ConflictError:
+            return
+        finally:
+            may_continue.set()
+    with tidepool.open_directory(dataset) as directory:
+        assert read_tree(directory) == {"first": b"1", "second": b"2"}
