@@ -8,7 +8,7 @@
 #include "base/task_group.h"
 #include "base/units.h"
 #include "source/batch_deletion.h"
-#include "source/pin_session_table_scheduling.h"
+#include "source/control_scheduling.h"
 #include "source/source_identity.h"
 #include "source/source_router.h"
 #include "source/upload_attempts.h"
@@ -106,6 +106,7 @@ class RetryingSourceStore final : public SourceStore {
     const auto target = FindTarget({.key = key});
     if (!target) co_return std::unexpected(target.error());
     RequestScheduler& scheduler = target->endpoint->writes;
+    options.scheduling = GetSchedulingParametersOfKey(key, options.scheduling);
     RequestPolicy policy = MakeBoundedPolicy(options.scheduling);
     policy.progress = options.progress;
     UploadAttempts attempts(clock_, router_->config(), GetTotalSize(parts), options.progress,
@@ -198,7 +199,8 @@ class RetryingSourceStore final : public SourceStore {
     if (!target) co_return std::unexpected(target.error());
     DeleteOutcome outcome{};
     const Status status = co_await target->endpoint->writes.RunWithRetries(
-        MakeBoundedPolicy({Priority::kPublish}), [&]() -> Task<Status> {
+        MakeBoundedPolicy(GetSchedulingParametersOfKey(key, {Priority::kPublish})),
+        [&]() -> Task<Status> {
           if (Status found = co_await CheckDiskBeforeDeletion(key); !found) co_return found;
           co_return (co_await target->backend().Delete(target->key))
               .transform([&](DeleteOutcome result) { outcome = result; });
@@ -240,7 +242,7 @@ class RetryingSourceStore final : public SourceStore {
     });
   }
 
-  [[nodiscard]] RequestPolicy MakeBoundedPolicy(SchedulingParameters scheduling = {}) const {
+  [[nodiscard]] RequestPolicy MakeBoundedPolicy(SchedulingParameters scheduling) const {
     return {.scheduling = scheduling,
             .retry_timeout = router_->config().retry_timeout,
             .find_upload_progress = find_upload_progress_};
@@ -389,8 +391,9 @@ class RetryingSourceStore final : public SourceStore {
     uint64_t offset = 0;
     for (const Buffer& part : parts) {
       const Buffer stored = Buffer::Allocate(part.size());
-      const Status status = co_await ReadRange(
-          {.key = key}, offset, std::vector(1, ReadDestination::Wrap(stored)), MakeBoundedPolicy());
+      const Status status =
+          co_await ReadRange({.key = key}, offset, std::vector(1, ReadDestination::Wrap(stored)),
+                             MakeBoundedPolicy(GetSchedulingParametersOfKey(key)));
       if (!status) co_return std::unexpected(status.error());
       if (!std::ranges::equal(stored.span(), part.span())) co_return false;
       offset += part.size();

@@ -132,6 +132,36 @@ TEST_F(BackpressureTest, TenfoldOverloadDelaysReadsAndRefusesPublishes) {
   EXPECT_TRUE(PutObject("checkpoint", content_));
 }
 
+TEST_F(BackpressureTest, DataReadsDelayNoControlRequest) {
+  for (int job_id = 1; job_id <= 8; ++job_id) StartClosedLoop(AddReader(job_id), 4);
+  for (const SourceLimits& limits :
+       {SourceLimits{.read_rate = kReadSize / 10, .max_pending_requests = 4},
+        SourceLimits{.shared_rate = kReadSize / 10, .max_pending_requests = 4}}) {
+    limiter().SetLimits(limits);
+    simulator_.RunFor(15s);
+    for (const std::string prefix : {"control/roster/", "control/endpoints/0/", "control/index/"}) {
+      SCOPED_TRACE(prefix);
+      ASSERT_GE(limiter().counters().pending_count.value(), 4);
+      const TimePoint start_time = simulator_.clock().Now();
+      EXPECT_TRUE(PutObject(prefix + "1", "record"));
+      EXPECT_EQ(GetObject(prefix + "1").value_or(""), "record");
+      SourceListing listing{.prefix = prefix};
+      EXPECT_EQ(simulator_.Run(store_->List(listing)).value_or({}).size(), 1);
+      EXPECT_TRUE(simulator_.Run(store_->Delete(prefix + "1")));
+      EXPECT_LT(simulator_.clock().Now() - start_time, 100ms);
+    }
+  }
+}
+
+TEST_F(BackpressureTest, DataReadsAreChargedForControlBytes) {
+  ASSERT_TRUE(PutObject("control/roster/1", content_));
+  limiter().SetLimits({.read_rate = kReadSize});
+  ASSERT_TRUE(GetObject("control/roster/1"));
+  Reader& reader = AddReader(1);
+  simulator_.Run(ReadBlob(reader));
+  EXPECT_NEAR(ToSeconds(reader.latencies.front()), 2, 0.1);
+}
+
 TEST_F(BackpressureTest, WritesOfOneJobLeaveSlotsForAnother) {
   const auto admit_writes = [&](SharedLimiter& shared_limiter, uint64_t job_id) {
     int admitted_count = 0;

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "base/serialization.h"
-#include "source/pin_session_table_scheduling.h"
+#include "source/control_scheduling.h"
 #include "source/source_protocol.h"
 
 namespace tidepool {
@@ -102,7 +102,8 @@ Task<Status> RpcHandler::ReadObject(ServerCall& call, wire::SourceReadRequestT& 
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "offset {} is too large, or part_sizes contains 0", message.offset);
   }
-  ThrottledRequest request = service_.MakeRequest(DecodeSchedule(*message.schedule, clock_.Now()));
+  ThrottledRequest request = service_.MakeRequest(
+      GetSchedulingParametersOfKey(message.key, DecodeSchedule(*message.schedule, clock_.Now())));
   call.SetUpdateHandler(
       [&](ByteView header) { request.RaiseToDemand(ParseDeadline(header, clock_.Now())); });
   if (Status status = co_await request.WaitForAdmission(); !status) co_return status;
@@ -123,7 +124,8 @@ Task<Status> RpcHandler::ReadObject(ServerCall& call, wire::SourceReadRequestT& 
 
 Task<Status> RpcHandler::PutObject(ServerCall& call, wire::SourcePutRequestT& message) {
   std::string key = AddBucket(message.key);
-  ThrottledRequest request = service_.MakeRequest(DecodeSchedule(*message.schedule, clock_.Now()));
+  ThrottledRequest request = service_.MakeRequest(
+      GetSchedulingParametersOfKey(message.key, DecodeSchedule(*message.schedule, clock_.Now())));
   Status status = CheckObjectAccess(call.peer(), ObjectAccess::kWrite, key);
   if (status) status = ValidateSourceKey(key);
   if (status) status = co_await request.WaitForAdmission();
@@ -228,7 +230,8 @@ Task<Status> RpcHandler::ListObjects(ServerCall& call, wire::SourceListRequestT&
 
 Task<Status> RpcHandler::DeleteObject(ServerCall& call, wire::SourceKeyRequestT& message) {
   std::string key = AddBucket(message.key);
-  ThrottledRequest request = service_.MakeRequest({.priority = Priority::kPublish});
+  ThrottledRequest request = service_.MakeRequest(
+      GetSchedulingParametersOfKey(message.key, {.priority = Priority::kPublish}));
   Status status = CheckObjectAccess(call.peer(), ObjectAccess::kDelete, key);
   if (status) status = co_await request.WaitForAdmission();
   if (status) status = DiscardValue(co_await service_.store().Delete(std::move(key)));

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "source/pin_session_table_scheduling.h"
+#include "source/control_scheduling.h"
 
 namespace tidepool {
 namespace {
@@ -13,8 +13,8 @@ namespace {
 constexpr Duration kBurst = 20ms;
 // The 0.99 quantile of the standard normal distribution.
 constexpr double kNormalP99 = 2.3263;
-// A metadata node has one read of the pin session table in progress.
-constexpr size_t kPinSessionTableSlotCount = 64;
+// The requests that each control job may have pending, however many others there are.
+constexpr size_t kControlSlotCount = 64;
 
 }  // namespace
 
@@ -58,19 +58,18 @@ bool SharedLimiter::HasCapacityFor(const SchedulingParameters& scheduling, TimeP
   const auto pending_count = static_cast<size_t>(counters_.pending_count.value());
   const auto job = pending_count_by_job_.find(scheduling.job_id);
   const size_t job_pending_count = job == pending_count_by_job_.end() ? 0 : job->second;
+  if (IsControlJob(scheduling.job_id) && job_pending_count < kControlSlotCount) return true;
   if (scheduling.priority == Priority::kPublish) {
     // A client can delay its responses for as long as it likes, so they keep no write out.
     const int64_t busy_count = counters_.pending_count.value() - counters_.sending_count.value();
     // The writers of one draft could win every free slot, so a job leaves an eighth of its count,
-    // and at least one slot, free for other drafts and for the records of the metadata nodes.
+    // and at least one slot, free for other drafts and for the manifests of the metadata nodes.
     const auto reserved_count =
         static_cast<int64_t>(job_pending_count == 0 ? 0 : std::max(job_pending_count / 8, 1UZ));
     return std::cmp_less(4 * (busy_count + reserved_count), max_pending_count);
   }
   if (scheduling.IsEarly(now)) return 4 * pending_count < max_pending_count;
   if (pending_count < max_pending_count / 2) return true;
-  if (scheduling.job_id == kPinSessionTableJobId)
-    return job_pending_count < kPinSessionTableSlotCount;
   return pending_count + job_pending_count < max_pending_count;
 }
 

@@ -1,5 +1,7 @@
 #include "source_server/throttled_request.h"
 
+#include "source/control_scheduling.h"
+
 namespace tidepool {
 
 ThrottledRequest::~ThrottledRequest() {
@@ -18,8 +20,14 @@ Task<Status> ThrottledRequest::WaitForAdmission() {
 }
 
 Task<> ThrottledRequest::WaitForBytes(RateKind direction, uint64_t byte_count) {
-  co_await wait_for_rate_(direction, scheduling_, byte_count, demanded_);
-  co_await wait_for_rate_(RateKind::kShared, scheduling_, byte_count, demanded_);
+  for (const RateKind kind : {direction, RateKind::kShared}) {
+    // Even the head of a queue waits for the reservation of the request before it.
+    if (IsControlJob(scheduling_.job_id)) {
+      limiter_.Reserve(kind, byte_count, runtime_.clock().Now());
+    } else {
+      co_await wait_for_rate_(kind, scheduling_, byte_count, demanded_);
+    }
+  }
 }
 
 void ThrottledRequest::RaiseToDemand(TimePoint deadline) {

@@ -9,7 +9,7 @@
 #include "base/serialization.h"
 #include "http/syntax.h"
 #include "meta/records/source_records.h"
-#include "source/pin_session_table_scheduling.h"
+#include "source/control_scheduling.h"
 
 namespace tidepool {
 namespace {

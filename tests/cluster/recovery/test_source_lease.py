@@ -7,6 +7,7 @@ import pytest
 
 import tidepool
 from tests.support.cluster import WITH_SHORT_LEASE, wait_until
+from tests.support.etcd import find_leader
 from tests.support.s3_proxy import create_public_bucket, run_s3_proxy
 from tests.support.trees import MIB, make_bytes
 
@@ -55,23 +56,46 @@ def test_outage_of_the_source_stops_only_latest_and_listings(start_cluster):
     assert client.open("tokens").number == 1
 
 
-def test_saturated_source_renews_the_lease(start_cluster):
-    cluster = start_cluster(WITH_SHORT_LEASE, SHORT_TIMEOUT, host_count=0)
+def saturate_source(cluster):
+    """Publishes tokens@1, and returns reads of it that occupy every request slot."""
     keys = [f"shard-{index}" for index in range(8)]
     cluster.publish("tokens", {key: key.encode() + make_bytes(8 * MIB) for key in keys})
-    # Each client is a job of its own, so together they occupy every request slot.
-    versions = [tidepool.Client(cluster.client_config).open("tokens") for _ in keys]
+    # One job gets only half of the slots, and each named pin is a job of its own.
+    versions = [tidepool.Client(cluster.client_config).open("tokens", pin=key) for key in keys]
     for version, key in zip(versions, keys, strict=True):
         version.read(key, 0, 1)
     cluster.set_source_limits('max_pending_requests = 4\nread_rate = "16KiB"')
     reads = [version.start_read(key) for version, key in zip(versions, keys, strict=True)]
     source = cluster.processes["source"]
     wait_until(lambda: source.get_metric("tidepool_source_server_pending_requests") >= 4)
+    return reads
+
+
+def test_saturated_source_renews_the_lease(start_cluster):
+    cluster = start_cluster(WITH_SHORT_LEASE, SHORT_TIMEOUT, host_count=0)
+    reads = saturate_source(cluster)
 
     end_time = time.monotonic() + 8
     while time.monotonic() < end_time:
         assert cluster.list_versions("tokens") == [1]
 
+    assert not any(read.is_done() for read in reads)
+    cluster.set_source_limits("")
+
+
+def test_saturated_source_serves_opens_and_listings_after_an_election(start_cluster):
+    cluster = start_cluster(WITH_SHORT_LEASE, host_count=0)
+    reads = saturate_source(cluster)
+
+    wait_until(lambda: find_leader(cluster)).kill()
+    wait_until(lambda: find_leader(cluster))
+
+    for node in cluster.get_processes("meta"):
+        config = node.directory / "client.toml"
+        config.write_text(f"metadata = ['{node.address}']")
+        client = tidepool.Client(config)
+        assert client.open("tokens").number == 1
+        assert len(client.list_versions("tokens")) == 1
     assert not any(read.is_done() for read in reads)
     cluster.set_source_limits("")
 
