@@ -3,24 +3,27 @@
 import contextlib
 import os
 import secrets
-import shutil
 
 import pytest
 
 from tests.support.cluster import Cluster
+from tests.support.cluster_reaper import run_cluster_reaper
 from tests.support.minio import run_minio
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
 
 def destroy_cluster(cluster):
-    """Stops the cluster and deletes its bulk data, leaving the logs for a failed test."""
-    if (cluster.directory / "cluster.json").exists():
-        cluster.stop()
-    for pattern in ("*/data", "*/flash"):
-        for directory in cluster.directory.glob(pattern):
-            shutil.rmtree(directory)
-    cluster.check_logs()
+    try:
+        cluster.destroy()
+    finally:
+        cluster.check_logs()
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _destroy_abandoned_clusters(tmp_path_factory):
+    with run_cluster_reaper(tmp_path_factory.getbasetemp()):
+        yield
 
 
 def yield_cluster_factory(tmp_path_factory):
@@ -41,19 +44,20 @@ def start_cluster(tmp_path_factory):
     yield from yield_cluster_factory(tmp_path_factory)
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def start_shared_cluster(tmp_path_factory):
-    """Like start_cluster, for clusters that last until the end of the test run."""
+    """Like start_cluster, for clusters that last until the module's last test."""
     yield from yield_cluster_factory(tmp_path_factory)
 
 
 @pytest.fixture(scope="session")
-def cluster(start_shared_cluster, tmp_path_factory):
+def cluster(tmp_path_factory):
     """Three hosts that tests share, and so must not disturb. It may import from any tmp_path."""
-    return start_shared_cluster("--import-root", tmp_path_factory.getbasetemp())
+    with contextlib.contextmanager(yield_cluster_factory)(tmp_path_factory) as start:
+        yield start("--import-root", tmp_path_factory.getbasetemp())
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def secure_cluster(start_shared_cluster):
     """Like `cluster`, with two hosts and mutual TLS."""
     return start_shared_cluster("--secure", host_count=2)

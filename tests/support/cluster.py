@@ -6,6 +6,7 @@ import http.client
 import json
 import os
 import re
+import shutil
 import signal
 import ssl
 import subprocess
@@ -176,6 +177,20 @@ class Cluster:
 
     def stop(self, *arguments):
         self.run("down", "--data-dir", self.directory, *arguments)
+
+    def destroy(self):
+        """Stops the cluster and deletes its bulk data, leaving the logs for a failed test."""
+        try:
+            if (self.directory / "cluster.json").exists():
+                self.stop()
+        finally:
+            for process in self.processes.values():
+                with contextlib.suppress(FileNotFoundError):  # It was never started.
+                    if process.is_running():
+                        process.kill()
+            for pattern in ("*/data", "*/flash"):
+                for directory in self.directory.glob(pattern):
+                    shutil.rmtree(directory)
 
     def get_processes(self, *roles):
         return [process for process in self.processes.values() if process.role in roles]

@@ -18,7 +18,7 @@ CONTENT = make_bytes(4 * MIB)
 PERMISSION_DENIED = 4
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def secure_cluster(secure_cluster):
     secure_cluster.publish("tokens", {"shard": CONTENT})
     return secure_cluster
