@@ -60,6 +60,7 @@ Duration StepLoop::RunStep(uint64_t step, Duration start_time) {
   if (step == first_step_) {
     host_.recorder.RecordEvent("loaded", {{"time_s", ToSeconds(ready_time)}});
     host_.RecordPhase("first_step", start_time);
+    host_.recorder.PrintMeasurements();  // A fault may kill the job before the next periodic print.
     if (const auto& spec = host_.job.publish; spec && snapshots_ != nullptr) {
       saver_ = std::make_unique<SnapshotSaver>(host_, *spec, *snapshots_, step);
     } else if (spec) {

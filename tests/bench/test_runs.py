@@ -155,6 +155,12 @@ def test_timeline_has_every_phase_and_is_reproduced_from_its_trace(run_harness, 
     assert build_timeline(trace) == result["timeline"]
 
 
+def test_start_of_a_job_that_is_killed_at_once_is_reported(run_harness):
+    overrides = ['faults=[{at_step=2, kind="restart_job"}]']
+    result = run_harness(SMOKE, "--loopback", overrides=overrides)
+    assert len(result["jobs"]["train"]["starts"]) == 2
+
+
 def test_spare_takes_the_rank_of_a_destroyed_host(run_harness, tmp_path):
     overrides = [
         "hosts=[{count=4, memory_mib=32}, {count=2, memory_mib=32, spare=true}]",

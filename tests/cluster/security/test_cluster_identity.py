@@ -156,8 +156,9 @@ def test_copy_of_etcd_does_not_serve_while_its_original_answers(start_cluster, t
         node.config_file.write_text(
             node.config_file.read_text().replace(f", '{other.address}'", "")
         )
-    original.start("--only", "etcd")
+    # The copy contacts the original's members until it has replayed their removal from its log.
     member.start()
+    original.start("--only", "etcd")
     node.start()
 
     copy.run("delete", "tokens@1", exit_code=UNAVAILABLE)
