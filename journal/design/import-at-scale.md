@@ -30,7 +30,7 @@ are still logged. The log's index takes about 64 bytes of memory for each object
 |---|---|
 | Find split keys by probes with `start-after` | Not built. The probes do not reveal how many keys lie between them, and an unbalanced import costs hours where the listing costs 9 minutes. MinIO can also end such a listing early |
 | Choose the depth automatically | Not built, for the same imbalance |
-| `--shard-depth`: list with a delimiter, and give out the directories in turn | Chosen. The listing's hash covers their sequence, so the commit still detects an absent or different shard |
+| `--shard-depth`: list with a delimiter, and give out the directories in turn | Chosen for buckets, and [removed for directories](../bugs/shard-depth-import-omits-files.md). The listing's hash covers their sequence, so the commit still detects an absent or different shard |
 | `--shard-boundaries`: the user names the ends of ranges, which are given out in turn | Chosen for a flat prefix. The user knows the names' pattern, and any ascending names cover every key, so a wrong guess costs only balance |
 
 A range is listed with a delimiter. With `start-after`, that lost no entry on MinIO in 75 combinations of start and page size, among names such as `a/`, `a-b/` and `a.b`.

@@ -60,7 +60,7 @@ void AddImportOptions(CLI::App& command, ImportOptions& options) {
           ->group("MANY WRITERS"));
   command
       .add_option("--shard-depth", options.shard_depth,
-                  "Give each directory at this depth to one shard, which alone lists it")
+                  "Give each S3 directory at this depth to one shard, which alone lists it")
       ->needs(shard_count)
       ->group("MANY WRITERS");
   command

@@ -42,23 +42,70 @@ Result<FileInfo> StatPath(const std::string& path) {
   });
 }
 
-Result<std::vector<DirectoryEntry>> ListEntries(const std::string& path) {
+// Returns the sorted names of the directory `path`, relative to `parent`.
+Result<std::vector<std::string>> ListNames(int parent, const std::string& path,
+                                           const std::string& full_path) {
+  dirent** entries = nullptr;
+  const int count = scandirat(parent, path.c_str(), &entries, nullptr, nullptr);
+  const Status status = CheckSystemCall(count, "list", full_path);
+  const std::unique_ptr<void, void (*)(void*)> owner(static_cast<void*>(entries), std::free);
+  std::vector<std::string> names;
+  for (int index = 0; index < count; ++index) {
+    const std::unique_ptr<dirent, void (*)(void*)> entry(entries[index], std::free);
+    const std::string_view name = entry->d_name;
+    if (name != "." && name != "..") names.emplace_back(name);
+  }
+  std::ranges::sort(names);
+  return status.transform([&] { return std::move(names); });
+}
+
+// A symbolic link that is not followed, or leads nowhere, is kOther.
+Result<FileInfo> StatEntry(int parent, const std::string& path, const std::string& full_path,
+                           int flags) {
+  struct stat info{};
+  const Status status =
+      CheckSystemCall(fstatat(parent, path.c_str(), &info, flags), "stat", full_path);
+  if (status) return ConvertStat(info);
+  if (status.error().code == ErrorCode::kNotFound &&
+      fstatat(parent, path.c_str(), &info, AT_SYMLINK_NOFOLLOW) == 0) {
+    return S_ISLNK(info.st_mode) ? FileInfo{.type = FileType::kOther} : ConvertStat(info);
+  }
+  return std::unexpected(status.error());
+}
+
+// A name that `stat` does not find was removed only if a later listing lacks it too. A network
+// mount may have cached its absence, or have lost its content.
+Result<std::vector<DirectoryEntry>> ListEntries(int parent, const std::string& path,
+                                                const std::string& full_path, int stat_flags) {
+  const auto stat_entry = [&](const std::string& name) {
+    return StatEntry(parent, std::filesystem::path(path) / name,
+                     std::filesystem::path(full_path) / name, stat_flags);
+  };
+  Result<std::vector<std::string>> names = ListNames(parent, path, full_path);
+  if (!names) return std::unexpected(names.error());
   std::vector<DirectoryEntry> entries;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(path, error);
-       !error && entry != std::default_sentinel; entry.increment(error)) {
-    const auto info = StatPath(entry->path());
+  std::vector<std::string> missing_names;
+  for (std::string& name : *names) {
+    const Result<FileInfo> info = stat_entry(name);
     if (info) {
-      entries.push_back({.name = entry->path().filename(), .info = *info});
-    } else if (info.error().code != ErrorCode::kNotFound) {
+      entries.push_back({.name = std::move(name), .info = *info});
+    } else if (info.error().code == ErrorCode::kNotFound) {
+      missing_names.push_back(std::move(name));
+    } else {
       return std::unexpected(info.error());
-    } else if (std::error_code ignored; entry->is_symlink(ignored)) {
-      entries.push_back({.name = entry->path().filename(), .info = {.type = FileType::kOther}});
     }
   }
-  if (error) return MakeSystemError(error.value(), std::format("cannot list '{}'", path));
-  std::ranges::sort(entries, {}, &DirectoryEntry::name);
-  return entries;
+  if (missing_names.empty()) return entries;
+  names = ListNames(parent, path, full_path);
+  if (!names) return std::unexpected(names.error());
+  const auto listed = std::ranges::find_if(missing_names, [&](const std::string& name) {
+    return std::ranges::binary_search(*names, name);
+  });
+  if (listed == missing_names.end()) return entries;
+  return MakeError(ErrorCode::kUnavailable,
+                   "directory {:?} lists {:?}, but stat does not find it: its file system has an "
+                   "outdated cache, or has lost the file",
+                   full_path, *listed);
 }
 
 // Returns an O_PATH descriptor. Each step starts from the previous descriptor, so a directory that
@@ -80,25 +127,7 @@ Result<std::vector<DirectoryEntry>> ListEntriesBelow(const std::string& root,
                                                      const std::string& path) {
   const Result<FileDescriptor> directory = OpenDirectoryBelow(root, path);
   if (!directory) return std::unexpected(directory.error());
-  const std::string full_path = std::format("{}/{}", root, path);
-  dirent** names = nullptr;
-  const int count = scandirat(directory->get(), ".", &names, nullptr, nullptr);
-  Status status = CheckSystemCall(count, "list", full_path);
-  const std::unique_ptr<void, void (*)(void*)> names_owner(static_cast<void*>(names), std::free);
-  std::vector<DirectoryEntry> entries;
-  for (int index = 0; index < count; ++index) {
-    const std::unique_ptr<dirent, void (*)(void*)> entry(names[index], std::free);
-    const std::string name = entry->d_name;
-    if (name == "." || name == "..") continue;
-    struct stat info{};
-    if (fstatat(directory->get(), name.c_str(), &info, AT_SYMLINK_NOFOLLOW) == 0) {
-      entries.push_back({.name = name, .info = ConvertStat(info)});
-    } else if (errno != ENOENT) {
-      status = CheckSystemCall(-1, "list", full_path);
-    }
-  }
-  std::ranges::sort(entries, {}, &DirectoryEntry::name);
-  return status.transform([&] { return std::move(entries); });
+  return ListEntries(directory->get(), ".", std::format("{}/{}", root, path), AT_SYMLINK_NOFOLLOW);
 }
 
 Status RemoveEntryBelow(const std::string& root, const std::filesystem::path& path) {
@@ -327,7 +356,8 @@ class PosixDisk final : public Disk {
   }
 
   Task<Result<std::vector<DirectoryEntry>>> ListDirectory(std::string path) override {
-    return runtime_.RunBlocking([path = std::move(path)] { return ListEntries(path); });
+    return runtime_.RunBlocking(
+        [path = std::move(path)] { return ListEntries(AT_FDCWD, path, path, 0); });
   }
 
   Task<Status> CreateDirectories(std::string path) override {

@@ -80,6 +80,18 @@ Status CheckRangeStart(const HttpHeaders& headers, uint64_t begin) {
                    begin);
 }
 
+// Returns whether `page` is in byte order and has no key below `highest_key`, which it advances.
+bool ContinuesByteOrder(const S3ListPage& page, std::string& highest_key) {
+  const std::string previous_key = highest_key;
+  const auto check_keys = [&](const auto& keys) {
+    if (keys.empty()) return true;
+    highest_key = std::max(highest_key, keys.back());
+    return keys.front() >= previous_key && std::ranges::is_sorted(keys);
+  };
+  return check_keys(page.objects | std::views::transform(&S3ObjectInfo::key)) &&
+         check_keys(page.common_prefixes);
+}
+
 class S3Backend final : public SourceBackend {
  public:
   S3Backend(Runtime& runtime, const S3Endpoint& endpoint, HttpClientOptions options,
@@ -206,11 +218,13 @@ class S3Backend final : public SourceBackend {
     if (listing.is_shallow) target.query["delimiter"] = "/";
     if (!listing.start_after.empty()) target.query["start-after"] = listing.start_after;
     std::vector<SourceObject> objects;
+    std::string highest_key;
     // With only start-after=NAME/..., MinIO counts the earlier keys of NAME-SUFFIX/ against
     // max-keys, and reports a short page as the last one.
     if (!listing.start_after.empty() && listing.start_after == listing.cursor.last_key) {
       if (listing.cursor.continuation_token.empty()) co_return objects;
       target.query["continuation-token"] = listing.cursor.continuation_token;
+      highest_key = listing.cursor.last_key;
     }
     std::string token;
     // A truncated S3 page may hold fewer keys than requested, or none.
@@ -222,6 +236,7 @@ class S3Backend final : public SourceBackend {
       if (!response) co_return std::unexpected(response.error());
       auto page = ParseListResponse(response->body);
       if (!page) co_return ConvertTransportError(page.error());
+      listing.cursor.is_unordered |= !ContinuesByteOrder(*page, highest_key);
       for (S3ObjectInfo& object : page->objects) {
         objects.push_back(
             {std::move(object.key), object.size, object.modification_time, std::move(object.etag)});
@@ -231,7 +246,7 @@ class S3Backend final : public SourceBackend {
       if (token.empty()) break;
       target.query["continuation-token"] = token;
     }
-    if (listing.is_shallow) std::ranges::sort(objects, {}, &SourceObject::key);
+    std::ranges::sort(objects, {}, &SourceObject::key);
     listing.cursor.continuation_token = std::move(token);
     listing.cursor.last_key = objects.empty() ? "" : objects.back().key;
     co_return objects;

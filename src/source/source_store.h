@@ -99,7 +99,11 @@ struct ListingCursor {
   std::map<std::string, std::vector<DirectoryEntry>> open_directories;
   // An S3 store's token for the page that follows `last_key`. It is empty if there is no such page.
   std::string continuation_token;
-  std::string last_key;
+  std::string last_key;  // The highest of the page.
+  // The S3 store has listed keys in another order than by bytes. Each page is sorted, and the pages
+  // together are complete, but a page may have lower keys than the previous one. A listing that
+  // skips with `start_after` may then omit keys.
+  bool is_unordered = false;
 };
 
 // The position of a listing in byte order of keys, which SourceStore::List advances.

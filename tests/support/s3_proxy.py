@@ -67,13 +67,13 @@ def serve_in_background(server):
 
 
 @contextlib.contextmanager
-def run_s3_proxy(minio, modify_request):
+def run_s3_proxy(minio, modify_request, handler_class=ForwardingHandler):
     """Yields the environment of a client that uses the proxy.
 
     `modify_request(request)` may change `request.headers`, `request.path` and `request.body`, or
     return a status and an S3 error code to refuse the request.
     """
-    server = ProxyServer(("127.0.0.1", 0), ForwardingHandler)
+    server = ProxyServer(("127.0.0.1", 0), handler_class)
     server.upstream = minio.address
     server.modify_request = modify_request
     with serve_in_background(server) as address:

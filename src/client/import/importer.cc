@@ -48,13 +48,21 @@ bool IsBelowDirectory(const std::filesystem::path& path, const std::filesystem::
                        .starts_with(prefix);
 }
 
-Status ValidateShardBoundaries(const ImportOptions& options, const SourceListing& listing) {
+bool DividesListing(const ImportOptions& options) {
+  return options.shard_depth > 0 || !options.shard_boundaries.empty();
+}
+
+Status ValidateShardOptions(const ImportOptions& options, const SourceListing& listing) {
   const std::vector<std::string>& names = options.shard_boundaries;
-  if (names.empty()) return {};
-  if (options.shard_depth > 0 || listing.store.starts_with(kFileScheme)) {
+  // A file that moves between two shards' directories would be in neither listing.
+  if (DividesListing(options) && listing.store.starts_with(kFileScheme)) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "shard_boundaries needs an s3:// location, and excludes shard_depth");
+                     "shard_depth and shard_boundaries need an s3:// location: omit them to shard "
+                     "a directory");
   }
+  if (names.empty()) return {};
+  if (options.shard_depth > 0)
+    return MakeError(ErrorCode::kInvalidArgument, "shard_boundaries excludes shard_depth");
   if (names.size() + 1 < options.shard_count) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "{} shard_boundaries leave some of {} shards without a range", names.size(),
@@ -121,6 +129,12 @@ class Importer {
     }
   };
 
+  // What the listings of one prefix have had so far.
+  struct SubmittedEntries {
+    std::string highest_key;
+    uint64_t count = 0;
+  };
+
   static std::string GetDirectory(const SourceListing& listing) {
     return listing.store.substr(kFileScheme.size()) + '/';
   }
@@ -144,12 +158,16 @@ class Importer {
     const DirectoryVisitor visitor{
         .count_file = [this](const InputFile& file) { CountObject(file.key, file.info.size); },
         .visit_file =
-            [&](const InputFile& file) { return SubmitObject(pool, listing, file.key, file); },
-        .should_enter = std::bind_front(&Importer::ShouldEnterDirectory, this)};
+            [&](const InputFile& file) {
+              return SubmitObject(pool, listing, {.key = file.key, .size = file.info.size}, file);
+            }};
     co_return co_await ScanDirectory(draft_.context().runtime, GetDirectory(listing), {}, visitor);
   }
 
   Task<Status> SubmitBucket(TaskPool& pool, const SourceListing& listing) {
+    // Partial listings cannot be compared, so their shards must name one location.
+    if (DividesListing(options_))
+      listing_hash_ += ComputeHash64(AsBytes(listing.store + '/' + listing.prefix));
     Task<Result<bool>> submit = options_.shard_boundaries.empty()
                                     ? SubmitBucketPrefix(pool, listing)
                                     : SubmitBucketRanges(pool, listing);
@@ -163,7 +181,6 @@ class Importer {
   // every key, whatever the boundaries are. Returns whether the location has an entry.
   Task<Result<bool>> SubmitBucketRanges(TaskPool& pool, SourceListing location) {
     const std::vector<std::string>& names = options_.shard_boundaries;
-    listing_hash_ += ComputeHash64(AsBytes(location.store + '/' + location.prefix));
     for (const std::string& name : names) listing_hash_ += ComputeHash64(AsBytes(name));
     for (size_t index = options_.shard_index; index <= names.size();
          index += options_.shard_count) {
@@ -187,36 +204,55 @@ class Importer {
                                         std::string max_key = {}) {
     constexpr int kMaxListingCount = 5;
     if (GetDepth(listing.prefix) < options_.shard_depth) listing.is_shallow = true;
-    std::string last_key = listing.start_after;
+    SubmittedEntries submitted{.highest_key = listing.start_after};
     for (int listing_count = 0; listing_count < kMaxListingCount; ++listing_count) {
-      const std::string previous_key = last_key;
+      const std::string previous_key = submitted.highest_key;
       const Result<size_t> page_count =
-          co_await SubmitLaterObjects(pool, listing, max_key, last_key);
+          co_await SubmitLaterObjects(pool, listing, max_key, submitted);
       if (!page_count) co_return std::unexpected(page_count.error());
-      const bool has_passed_end = !max_key.empty() && last_key > max_key;
-      if (*page_count == 1 || last_key == previous_key || has_passed_end)
-        co_return !last_key.empty();
+      const bool has_passed_end = !max_key.empty() && submitted.highest_key > max_key;
+      if (*page_count == 1 || submitted.highest_key == previous_key || has_passed_end)
+        co_return !submitted.highest_key.empty();
     }
-    co_return MakeError(
-        ErrorCode::kConflict,
-        "each of {} listings of {:?} had further objects: let its writer finish first",
-        kMaxListingCount, listing.store + "/" + listing.prefix);
+    co_return MakeGrowingListingError(listing);
   }
 
-  // Submits the objects after `last_key`, and advances it. Returns the listing's page count.
+  static std::unexpected<Error> MakeGrowingListingError(const SourceListing& listing) {
+    return MakeError(ErrorCode::kConflict,
+                     "repeated listings of {:?} had further objects: let its writer finish first",
+                     listing.store + "/" + listing.prefix);
+  }
+
+  // Submits the entries after `submitted`, and advances it. Returns the listing's page count.
   Task<Result<size_t>> SubmitLaterObjects(TaskPool& pool, SourceListing listing,
-                                          const std::string& max_key, std::string& last_key) {
+                                          const std::string& max_key, SubmittedEntries& submitted) {
     const auto is_subdirectory = [&](const SourceObject& entry) {
       return listing.is_shallow && entry.key.ends_with('/') && entry.key != listing.prefix;
     };
+    const SubmittedEntries previous = submitted;
+    uint64_t skipped_count = 0;
     size_t page_count = 0;
     for (; !listing.is_finished; ++page_count) {
       Result<std::vector<SourceObject>> page = co_await source_.List(listing);
       if (!page) co_return std::unexpected(page.error());
+      if (listing.cursor.is_unordered && !options_.shard_boundaries.empty()) {
+        co_return MakeError(ErrorCode::kInvalidArgument,
+                            "{:?} does not list keys in byte order, which shard_boundaries needs: "
+                            "omit that option",
+                            listing.store);
+      }
       std::erase_if(*page, [&](const SourceObject& entry) {
-        return (IsDirectoryMarker(entry) && !is_subdirectory(entry)) || entry.key <= last_key;
+        return IsDirectoryMarker(entry) && !is_subdirectory(entry);
       });
-      if (!page->empty()) last_key = page->back().key;
+      skipped_count += std::erase_if(
+          *page, [&](const SourceObject& entry) { return entry.key <= previous.highest_key; });
+      // In another order, a listing that ends early also omits keys below its highest one.
+      if (listing.cursor.is_unordered && skipped_count > previous.count)
+        co_return MakeGrowingListingError(listing);
+      // A subdirectory can end one page and begin the next.
+      if (!page->empty() && page->front().key == submitted.highest_key) page->erase(page->begin());
+      if (!page->empty()) submitted.highest_key = std::max(submitted.highest_key, page->back().key);
+      submitted.count += page->size();
       const auto is_after_end = [&](const SourceObject& entry) { return entry.key > max_key; };
       if (!max_key.empty() && std::erase_if(*page, is_after_end) > 0) listing.is_finished = true;
       for (const SourceObject& entry : *page) {
@@ -225,7 +261,7 @@ class Importer {
       for (const SourceObject& entry : *page) {
         Task<Status> submit = is_subdirectory(entry)
                                   ? SubmitSubdirectory(pool, listing.store, entry.key)
-                                  : SubmitObject(pool, listing, entry.key);
+                                  : SubmitObject(pool, listing, entry);
         if (const Status status = co_await submit; !status)
           co_return std::unexpected(status.error());
       }
@@ -267,9 +303,13 @@ class Importer {
     if (IsInShard(key)) progress_.AddToTotals(size);
   }
 
-  Task<Status> SubmitObject(TaskPool& pool, const SourceListing& listing, std::string key,
+  // A file's `entry` has no version, because it differs between two mounts of one directory.
+  Task<Status> SubmitObject(TaskPool& pool, const SourceListing& listing, SourceObject entry,
                             std::optional<InputFile> file = std::nullopt) {
-    if (!IsListedByOneShard(key)) listing_hash_ += ComputeHash64(AsBytes(key));
+    const std::string& key = entry.key;
+    if (!IsListedByOneShard(key))
+      listing_hash_ +=
+          ComputeHash64(AsBytes(key), ComputeHash64(AsBytes(entry.version), entry.size));
     if (!IsInShard(key)) co_return {};
     const Original original{.key = options_.key_prefix + key.substr(location_prefix_size_),
                             .blob = {.store = listing.store, .key = key},
@@ -406,7 +446,10 @@ class Importer {
     if (!original.file && !original.blob.version.empty()) {
       auto base = co_await draft_.FindBaseObject(original.key, original.size, original.blob);
       if (!base) co_return DiscardValue(base);
-      if (auto& object = *base) co_return co_await draft_.AddStoredObject(*std::move(object));
+      if (auto& object = *base) {
+        const Result<bool> is_reused = co_await draft_.TryReuseBaseReference(*std::move(object));
+        if (is_reused != false) co_return DiscardValue(is_reused);
+      }
     }
     if (auto logged = co_await FindLoggedObject(original, /*is_in_place=*/true))
       co_return co_await draft_.AddStoredObject(*std::move(logged));
@@ -529,7 +572,7 @@ Task<Status> ImportObjects(DraftWriter& draft, std::string location, ImportOptio
                                        std::bind_front(ResolveParentComponents, location)))
                                       .and_then(ParseStoreUrl);
   if (!listing) co_return std::unexpected(listing.error());
-  if (Status valid = ValidateShardBoundaries(options, *listing); !valid) co_return valid;
+  if (Status valid = ValidateShardOptions(options, *listing); !valid) co_return valid;
   const Result<SourceConfig> cluster_source = ApplySourceLocation({}, draft.info().source);
   if (!cluster_source) co_return std::unexpected(cluster_source.error());
   Importer importer(draft, std::move(options), cluster_source->import_roots, progress);

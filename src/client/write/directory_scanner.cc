@@ -7,11 +7,13 @@
 #include <vector>
 
 #include "base/checksum.h"
+#include "base/task_group.h"
 #include "source/directory_listing.h"
 
 namespace tidepool {
 namespace {
 
+constexpr size_t kListingConcurrency = 16;
 constexpr std::string_view kTemporaryPrefix = ".tidepool-";
 constexpr std::string_view kTemporarySuffix = ".tmp";
 
@@ -34,26 +36,36 @@ Status ValidateEntry(const DirectoryEntry& entry, const std::string& path) {
   return RefuseTemporaryFile(path);
 }
 
-// The inodes show a file that was moved over another.
-uint64_t HashNames(const std::vector<DirectoryEntry>& entries) {
-  uint64_t hash = 0;
-  for (const DirectoryEntry& entry : entries)
-    hash = ComputeHash64(AsBytes(entry.name), hash + entry.info.inode);
-  return hash;
-}
+struct ListingHashes {
+  explicit ListingHashes(const std::vector<DirectoryEntry>& entries) {
+    for (const DirectoryEntry& entry : entries) {
+      names = ComputeHash64(AsBytes(entry.name), names);
+      inodes = ComputeHash64(AsBytes(entry.name), inodes + entry.info.inode);
+    }
+  }
+
+  uint64_t names = 0;
+  uint64_t inodes = 0;  // They show a file that was moved over another.
+};
 
 struct ListedDirectory {
   std::string path;
   FileInfo info;  // From before the listing.
-  uint64_t names_hash = 0;
+  ListingHashes hashes;
 };
 
-// A file that moves into a directory after its listing can be in no listing at all.
+// A file that moves into a directory after its listing can be in no listing at all. The mount of an
+// object store does not change a directory's timestamps, and may renumber its inodes at any time.
 Task<Status> CheckNamesUnchanged(Disk& disk, const ListedDirectory& directory) {
-  const Result<FileInfo> info = co_await disk.GetInfo(directory.path);
-  if (info == directory.info) co_return {};
   const auto entries = co_await disk.ListDirectory(directory.path);
-  if (!entries || HashNames(*entries) == directory.names_hash) co_return DiscardValue(entries);
+  if (entries) {
+    const ListingHashes hashes(*entries);
+    if (hashes.inodes == directory.hashes.inodes) co_return {};
+    const Result<FileInfo> info = co_await disk.GetInfo(directory.path);
+    if (hashes.names == directory.hashes.names && info == directory.info) co_return {};
+  } else if (entries.error().code != ErrorCode::kNotFound) {
+    co_return DiscardValue(entries);
+  }
   co_return MakeError(ErrorCode::kConflict,
                       "directory {:?} changed while it was being published: a file was added, "
                       "removed or renamed",
@@ -83,10 +95,6 @@ struct DirectoryScan {
     open_directories.push_back(*std::move(resolved));
     for (InputFile& entry : *entries) {
       const bool is_directory = entry.info.type == FileType::kDirectory;
-      if (is_directory && visitor.should_enter && !visitor.should_enter(entry.key)) {
-        has_files = true;
-        continue;
-      }
       Task<Status> visit = is_directory ? VisitDirectory(entry.path, entry.key, entry.info)
                                         : visitor.visit_file(std::move(entry));
       if (Status status = co_await visit; !status) co_return status;
@@ -101,7 +109,7 @@ struct DirectoryScan {
                                                    const FileInfo& info) {
     auto entries = co_await runtime.disk().ListDirectory(path);
     if (!entries) co_return std::unexpected(entries.error());
-    listed_directories.push_back({path, info, HashNames(*entries)});
+    listed_directories.push_back({path, info, ListingHashes(*entries)});
     std::vector<InputFile> files;
     for (DirectoryEntry& entry : *entries) {
       if (const Status valid = ValidateEntry(entry, path + entry.name); !valid)
@@ -147,9 +155,11 @@ Task<Status> ScanDirectory(Runtime& runtime, std::string directory, std::string 
   DirectoryScan scan{.runtime = runtime, .visitor = std::move(visitor)};
   Status status = co_await scan.VisitDirectory(
       directory.ends_with('/') ? directory : directory + '/', std::move(key_prefix), *info);
-  for (const ListedDirectory& listed : scan.listed_directories) {
-    if (status) status = co_await CheckNamesUnchanged(runtime.disk(), listed);
-  }
+  if (!status) co_return status;
+  status = co_await ForEachConcurrently(
+      scan.listed_directories.size(), kListingConcurrency, [&](size_t index) {
+        return CheckNamesUnchanged(runtime.disk(), scan.listed_directories[index]);
+      });
   if (!status || scan.has_files) co_return status;
   co_return MakeError(ErrorCode::kNotFound, "no file exists below the directory {:?}", directory);
 }

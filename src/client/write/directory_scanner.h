@@ -21,9 +21,6 @@ struct DirectoryVisitor {
   // Receives each file of a directory, before any of them is visited.
   std::function<void(const InputFile&)> count_file;
   std::function<Task<Status>(InputFile)> visit_file;
-  // Optional. Receives the key of a subdirectory, which ends with a slash. If it returns false, the
-  // subdirectory is not listed, and counts as having files.
-  std::function<bool(const std::string&)> should_enter;
 };
 
 // Returns the name of a file that is still being downloaded.

@@ -12,11 +12,18 @@ constexpr size_t kVerifyConcurrency = 4;
 }  // namespace
 
 Task<Result<bool>> DraftWriter::TryReuseBaseObject(StoredObject object) {
-  Status status = DiscardValue(co_await base_->VisitSlices(
+  const Status status = DiscardValue(co_await base_->VisitSlices(
       object.key, 0, kToEnd, kVerifyConcurrency, [this](const ChunkSlice& slice) {
         const bool is_packed = slice.length < slice.chunk->length;
         return is_packed ? VerifySharedChunk(slice.chunk) : VerifyReusedChunk(slice.chunk);
       }));
+  if (status) co_return co_await TryReuseBaseReference(std::move(object));
+  if (IsDamage(status.error())) co_return false;
+  co_return std::unexpected(status.error());
+}
+
+Task<Result<bool>> DraftWriter::TryReuseBaseReference(StoredObject object) {
+  Status status;
   for (const SegmentPtr& segment : object.segments) {
     if (!status || !segment->checksum_table) continue;
     const Result<ChunkPtr> table = segment->checksum_table->ToChunk({});

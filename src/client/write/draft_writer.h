@@ -67,6 +67,8 @@ class DraftWriter {
   // Adds a result of FindBaseObject, or returns false if its bytes in the source tier are damaged.
   // A checkpoint also fills the caches with them.
   Task<Result<bool>> TryReuseBaseObject(StoredObject object);
+  // The same, but it verifies only the checksum tables, for an original that is known to be intact.
+  Task<Result<bool>> TryReuseBaseReference(StoredObject object);
 
   // Makes the commit require the other shards of this import.
   void AddImportShard(uint32_t index, uint32_t count, uint64_t listing_hash) {

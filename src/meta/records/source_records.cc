@@ -89,7 +89,9 @@ Task<Result<std::vector<RecordPath>>> ListRecordPaths(SourceStore& source, const
       if (!paths.empty() && get_identity(paths.back()) == get_identity(*path)) paths.pop_back();
       paths.push_back(std::move(*path));
     }
-    if (!skip || listing.is_finished || page->empty() || FollowsLongerName(paths)) continue;
+    if (!skip || listing.is_finished || listing.cursor.is_unordered || page->empty() ||
+        FollowsLongerName(paths))
+      continue;
     RecordPath next{paths.back().dataset, paths.back().kind};
     next.id = co_await skip(paths.back());
     if (next.id > paths.back().id)

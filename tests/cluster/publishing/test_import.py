@@ -215,6 +215,26 @@ def test_commit_is_refused_for_shards_of_different_locations(cluster, dataset, t
     assert "lacks shard 1 of 2" in result.stderr
 
 
+def test_commit_is_refused_for_shards_that_listed_different_sizes(cluster, dataset, tmp_path):
+    for index, content in enumerate([b"short", b"longer"]):
+        location = write_tree(tmp_path / str(index), {str(key): content for key in range(20)})
+        import_shard(cluster, dataset, location, index, index, 2)
+    result = commit_writers(cluster, dataset, tmp_path / "empty", "0,1", exit_code=5)
+    assert "lacks shard 1 of 2" in result.stderr
+
+
+def test_commit_is_refused_for_shards_that_listed_different_etags(
+    s3_cluster, minio, buckets, dataset, tmp_path
+):
+    bucket = buckets["unversioned"]
+    for index, content in enumerate([b"first", b"other"]):
+        for key in range(20):
+            minio.make_client().put_object(Bucket=bucket, Key=f"{dataset}/{key}", Body=content)
+        import_shard(s3_cluster, dataset, f"s3://{bucket}/{dataset}", index, index, 2)
+    result = commit_writers(s3_cluster, dataset, tmp_path / "empty", "0,1", exit_code=5)
+    assert "lacks shard 1 of 2" in result.stderr
+
+
 def test_hosts_import_one_location_through_different_paths(cluster, dataset, tmp_path):
     objects = {f"directory-{index % 3}/{index}": b"content" for index in range(20)}
     for index in range(2):

@@ -61,6 +61,21 @@ def test_base_in_place_keeps_only_equal_references(cluster, dataset, store_origi
     assert was_read_again == (not str(location).startswith("s3://"))
 
 
+@pytest.mark.parametrize("store_originals", ["bucket"], indirect=True)
+def test_base_in_place_replaces_a_damaged_checksum_table(cluster, dataset, store_originals):
+    content = make_bytes(16 * MIB)
+    arguments = ["import", dataset, store_originals({"shard": content}), "--in-place"]
+    cluster.run(*arguments)
+    table = cluster.list_blobs(dataset)[-1]
+    table.write_bytes(bytes(table.stat().st_size))
+    cluster.run("verify", dataset, exit_code=6)
+
+    cluster.run(*arguments, "--base=latest")
+
+    assert cluster.run_json("verify", dataset)["damaged_count"] == 0
+    assert cluster.run("cat", f"{dataset}/shard").stdout == content
+
+
 def test_prefix_appends_a_subdirectory(cluster, dataset, store_originals, tmp_path):
     objects = {"day-1/shard": b"1", "day-2/shard": b"2", "day-2/nested/shard": b"3"}
     location = store_originals(objects)
@@ -69,6 +84,7 @@ def test_prefix_appends_a_subdirectory(cluster, dataset, store_originals, tmp_pa
     assert cluster.download(dataset, tmp_path / "output") == objects
 
 
+@pytest.mark.parametrize("store_originals", ["bucket"], indirect=True)
 @pytest.mark.parametrize("depth", [1, 2])
 def test_shards_divide_the_directories(cluster, dataset, store_originals, tmp_path, depth):
     keys = ["top", "a/file", "a/x/1", "a/x/y/2", "a-b/ü +/3", "b/x/4", "b/z/5", "c/6"]
@@ -83,6 +99,27 @@ def test_shards_divide_the_directories(cluster, dataset, store_originals, tmp_pa
     import_shard(1, "--no-commit")
     import_shard(2, "--commit-writers=0,1,2")
     assert cluster.download(dataset, tmp_path / "output") == objects
+
+
+def test_shard_depth_is_refused_for_a_directory(cluster, dataset, tmp_path):
+    location = write_tree(tmp_path, {"a/1": b"1", "b/2": b"2"})
+    shard = ["--writer=0", "--shard-index=0", "--shard-count=2", "--shard-depth=1", "--no-commit"]
+    result = cluster.run("import", dataset, location, *SHARED_DRAFT, *shard, exit_code=2)
+    assert "need an s3:// location" in result.stderr
+
+
+def test_shards_that_divide_two_buckets_are_refused(start_cluster, minio):
+    buckets = [minio.create_bucket() for _ in range(2)]
+    roots = [f"--import-root=s3://{bucket}" for bucket in buckets]
+    cluster = start_cluster(*roots, host_count=0, environment=minio.environment)
+    for index, bucket in enumerate(buckets):
+        for key in (f"a/{index}", f"b/{index}"):
+            minio.make_client().put_object(Bucket=bucket, Key=key, Body=b"1")
+        shard = [f"--writer={index}", f"--shard-index={index}", "--shard-count=2"]
+        arguments = ["tokens", f"s3://{bucket}", *SHARED_DRAFT, *shard, "--shard-depth=1"]
+        ending = "--commit-writers=0,1" if index else "--no-commit"
+        result = cluster.run("import", *arguments, ending, exit_code=5 if index else 0)
+    assert "lacks shard" in result.stderr
 
 
 def test_shards_list_only_their_ranges_of_a_flat_prefix(start_cluster, minio, tmp_path):
@@ -126,7 +163,11 @@ def test_shards_with_different_boundaries_are_refused(cluster, dataset, store_or
     assert "lacks shard" in cluster.run(*arguments, *last_shard, exit_code=5).stderr
 
 
-@pytest.mark.parametrize("option", ["--shard-depth=1", "--prefix=other"])
+@pytest.mark.parametrize(
+    ("store_originals", "option"),
+    [("bucket", "--shard-depth=1"), ("bucket", "--prefix=other"), ("directory", "--prefix=other")],
+    indirect=["store_originals"],
+)
 def test_shards_with_different_options_are_refused(cluster, dataset, store_originals, option):
     location = store_originals({f"{index}/shard": b"content" for index in range(6)})
     arguments = ["import", dataset, location, *SHARED_DRAFT, "--shard-count=2"]
