@@ -14,6 +14,7 @@ from tidepool._call_stack import find_caller_variables
 from tidepool._checkpoint_metadata import require_planned_items
 from tidepool.draft import Draft
 from tidepool.errors import AlreadyExistsError, ConflictError, InvalidArgumentError
+from tidepool.fsspec._lightning_checkpoint import record_written_file, require_known_file
 from tidepool.version import Version
 
 _SHARD_PATTERN = re.compile(r"(__\d+)_\d+\.distcp")
@@ -46,7 +47,11 @@ def write_save_marker(draft: Draft, directory: str, save_id: str) -> None:
 
 
 def record_shard_checksum(draft: Draft, key: str) -> None:
-    """If the caller is a rank that closes the shard `key`, add the checksum to its results."""
+    """If the caller is a rank that closes the shard `key`, add the checksum to its results.
+
+    That of a Lightning checkpoint goes to the process's baseline.
+    """
+    record_written_file(draft, key)
     if is_shard(key) and (variables := find_caller_variables("_write_files_from_queue")):
         checksum = draft.preview().stat(key).checksum
         for result in variables["write_results"]:
@@ -106,7 +111,8 @@ def is_whole_checkpoint(key: str) -> bool:
 
 
 def require_exclusive_save(draft: Draft, key: str) -> None:
-    """Refuse a write of `key` that could mix the files of two saves."""
+    """Refuse a write of `key` that could mix the files of two saves, or undo a successor's."""
+    require_known_file(draft, key)
     if is_shard(key) and key in draft.preview():
         raise AlreadyExistsError(
             f"cannot overwrite {key!r} of another save, because that could mix two checkpoints: "

@@ -11,7 +11,9 @@ import weakref
 from typing import Any, NamedTuple
 
 from tidepool._call_stack import find_caller_variables
+from tidepool._checkpoint_baseline import establish_baseline, is_first_rank
 from tidepool.errors import ConflictError
+from tidepool.fsspec._lightning_checkpoint import record_lightning_load
 from tidepool.version import Version
 
 _CHECK_ATTRIBUTE = "tidepool_load_check"
@@ -72,13 +74,15 @@ class _LoadCheck:
 
 
 def require_consistent_load(root: str, version: Version, key: str) -> None:
-    """Check the open of `key`, if the caller is a load. `root` has resolved to `version`."""
+    """Check and record the open of `key` by a load. `root` has resolved to `version`."""
+    record_lightning_load(version, key)
     if not (key.endswith(_FILE_SUFFIXES) and find_caller_variables("_load_state_dict")):
         return
     directory = posixpath.dirname(key)
     if variables := find_caller_variables("FileSystemReader.read_metadata"):
         reader, checkpoint = variables["self"], _describe_checkpoint(root, version, directory)
         setattr(reader, _CHECK_ATTRIBUTE, _LoadCheck(reader, checkpoint))
+        establish_baseline(version, is_first_rank())
     elif variables := find_caller_variables("FileSystemReader.read_data"):
         check = getattr(variables["self"], _CHECK_ATTRIBUTE, None)
         # Any write of this process to the dataset moves the reader to the newest version.

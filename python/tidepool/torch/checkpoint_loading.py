@@ -1,10 +1,12 @@
 """Reads a durable checkpoint without disturbing the job that saves it."""
 
+import contextlib
 from collections.abc import Sequence
 from typing import Any
 
 import torch.distributed as dist
 
+from tidepool._checkpoint_baseline import establish_baseline, open_for_load
 from tidepool.client import ConfigPath, connect
 from tidepool.torch._manager.communicator import Communicator
 from tidepool.torch._manager.loading import LoadOptions, create_chunk_finder
@@ -30,5 +32,11 @@ def load_checkpoint(
     finder = create_chunk_finder(communicator, rank_state)
     client = connect(config) if isinstance(version, str) else version.client
     options = LoadOptions(strict, source_rank)
-    _, header = load_version(client, version, communicator, finder, state, options)
+    with contextlib.ExitStack() as stack:
+        with communicator.share_errors():
+            if communicator.rank == 0:
+                if isinstance(version, str):
+                    version = stack.enter_context(open_for_load(client, version))
+                establish_baseline(version, is_coordinator=True)
+        _, header = load_version(client, version, communicator, finder, state, options)
     return header.step if header else None

@@ -16,6 +16,7 @@ from typing import Any, NamedTuple, Self
 import torch
 import torch.distributed as dist
 
+from tidepool._checkpoint_baseline import Baseline
 from tidepool._validation import require_at_least
 from tidepool.client import ConfigPath, connect
 from tidepool.errors import (
@@ -44,6 +45,7 @@ _MIN_TIMEOUT_SECONDS = 0.001
 # The first step of Adam adds two moments and a counter for each parameter. A save also uses a
 # reservation of up to twice its size, as with SGD's one momentum.
 _NEW_OPTIMIZER_FACTOR = 3.1
+_CONFLICT_REMEDY = "To end that job, call restore, with version= to abandon its checkpoints"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -125,6 +127,10 @@ class CheckpointManager:
         self._save_number = -1  # It orders the saves, and equals the step unless steps repeat.
         self._snapshot: _StagedObjects | None = None  # The latest save, unless it is durable.
         self._private_memory: memoryview | None = None
+        self._baseline = Baseline()  # Only that of rank 0 counts.
+        self._has_tried_join = False  # Since the baseline. It may have begun an attempt.
+        with contextlib.suppress(TidepoolError):  # The first call that needs the service raises it.
+            self._take_baseline()
 
     @pause_garbage_collection()
     def save(self, step: int, state: dict[str, Any], *, durable: bool = False) -> bool:
@@ -232,6 +238,8 @@ class CheckpointManager:
             job = self._join_job()
             restored = restore_newest(job, self._communicator, self._finder, state, options)
         else:
+            with self._communicator.share_errors():
+                self._take_baseline()
             path = f"{self.dataset}@{version}"
             restored = load_version(
                 self._client, path, self._communicator, self._finder, state, options
@@ -307,11 +315,30 @@ class CheckpointManager:
                 return latest.number
         return 0
 
+    def _take_baseline(self) -> None:
+        if self._communicator.rank == 0:
+            self._baseline, self._has_tried_join = Baseline(), False
+            self._baseline.add_listing(self._client, self.dataset)
+
+    def _require_baseline(self) -> None:
+        if self._communicator.rank == 0:
+            if not self._has_tried_join:
+                self._baseline.require_known_manager(self._client, self.dataset, _CONFLICT_REMEDY)
+            self._baseline.require_known_checkpoint(self._client, self.dataset, _CONFLICT_REMEDY)
+
     def _start_job(self, **options: Any) -> SnapshotJob:
-        """Begin an attempt that has nothing more to load."""
-        job = self._join_job(**options)
+        """Begin an attempt that has nothing more to load, unless a successor has begun."""
         with self._communicator.share_errors():
-            job.get_state()
+            self._require_baseline()
+        self._has_tried_join = True
+        job = self._join_job(**options)
+        try:
+            with self._communicator.share_errors():
+                job.get_state()
+                self._require_baseline()  # The join may have been delayed.
+        except ConflictError:
+            self._close_job()
+            raise
         job.vote(True)
         return job
 

@@ -17,10 +17,10 @@ from torch.distributed.checkpoint.planner import LoadItemType, LoadPlan, LoadPla
 from torch.distributed.checkpoint.storage import StorageReader
 from torch.futures import Future
 
+from tidepool._checkpoint_baseline import establish_baseline, is_first_rank, open_for_load
 from tidepool._native import PendingRead
 from tidepool.client import ConfigPath, connect
 from tidepool.errors import ConflictError, InvalidArgumentError, MalformedDataError
-from tidepool.torch._checkpoint.conflicts import establish_baseline
 from tidepool.torch._checkpoint.format import ArrayLayout, get_array_layout, load_metadata
 from tidepool.version import Version
 
@@ -244,7 +244,9 @@ class CheckpointReader(StorageReader):
         self._prefix = ""
         if isinstance(version, str):
             root, self._prefix = _split_checkpoint_path(version)
-            version = connect(config).open(root, pin=pin)
+            version = open_for_load(connect(config), root, pin)
+        elif is_first_rank():
+            establish_baseline(version, is_coordinator=True)
         self.version = version
         self._pin = pin
         self._ranges: dict[MetadataIndex, _StorageInfo] = {}
@@ -256,7 +258,7 @@ class CheckpointReader(StorageReader):
     def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:
         if checkpoint_id:
             root, prefix = _split_checkpoint_path(str(checkpoint_id))
-            self.version, self._prefix = self.version.client.open(root, pin=self._pin), prefix
+            self.version, self._prefix = open_for_load(self.version.client, root, self._pin), prefix
 
     # Without a `kwargs` parameter, PyTorch does not look for rank-local metadata after an error.
     def read_metadata(self, *_arguments: Any, **_options: Any) -> Metadata:
@@ -269,8 +271,7 @@ class CheckpointReader(StorageReader):
         self, metadata: Metadata, is_coordinator: bool, *args: Any, **kwargs: Any
     ) -> None:
         self._ranges = metadata.storage_data
-        if is_coordinator:  # A job that resumes from an earlier version replaces the later ones.
-            establish_baseline(self.version.client, self.version.dataset)
+        establish_baseline(self.version, is_coordinator)
 
     def prepare_local_plan(self, plan: LoadPlan) -> LoadPlan:
         location = _RankLocation(self.version.info.path, self.version.get_node_name())

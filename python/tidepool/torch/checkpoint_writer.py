@@ -16,6 +16,7 @@ from torch.distributed.checkpoint.storage import WriteResult
 from torch.futures import Future
 
 from tidepool import _native
+from tidepool._checkpoint_baseline import METADATA_KEY
 from tidepool._checkpoint_metadata import require_planned_items
 from tidepool.client import Client, ConfigPath, connect
 from tidepool.errors import ConflictError, InvalidArgumentError
@@ -29,7 +30,7 @@ from tidepool.torch._checkpoint.calls import (
     take_current_call,
     wait_for_earlier_threads,
 )
-from tidepool.torch._checkpoint.conflicts import METADATA_KEY, ConflictCheck, record_latest_version
+from tidepool.torch._checkpoint.conflicts import ConflictCheck, record_current_versions
 from tidepool.torch._checkpoint.drafts import (
     abort_on_failure,
     commit_draft,
@@ -93,16 +94,17 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
     def allow_replacement(self) -> None:
         """Let this process's later saves replace every version that the dataset has now.
 
-        Only the coordinator's call has an effect.
+        Call it at the start of a job that loads no checkpoint from the dataset. Only the
+        coordinator's call has an effect.
         """
-        record_latest_version(self._client, self._dataset)
+        record_current_versions(self._client, self._dataset)
 
-    def create_call(self, checkpoint_id: Any, call_number: int, is_coordinator: bool) -> SaveCall:
+    def create_call(self, checkpoint_id: Any, call_number: int) -> SaveCall:
         dataset = self._dataset
         if checkpoint_id:
             dataset = self._dataset = parse_dataset_name(str(checkpoint_id))
         identity = SaveIdentity(dataset, self._draft_name, call_number)
-        return SaveCall(identity, ConflictCheck(self._client, dataset, is_coordinator))
+        return SaveCall(identity, self._client.config_path, ConflictCheck(self._client, dataset))
 
     def stage(self, state_dict: dict[str, Any]) -> dict[str, Any]:
         call = current_call.get()
@@ -117,7 +119,7 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
     # The first call in a save's first collective.
     def storage_meta(self) -> StorageMeta:
         # The deprecated `dcp.save_state_dict` has no earlier step.
-        call = take_current_call() or self.create_call(None, 0, is_coordinator=True)
+        call = take_current_call() or self.create_call(None, 0)
         wait_for_earlier_threads()
         self.published = None
         call.raise_deferred_error()
@@ -142,7 +144,7 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
             )
         call = self._calls[threading.get_ident()]
         dataset, draft_name, _ = call.identity
-        resolve_unconfirmed_commit(self._client, dataset)
+        resolve_unconfirmed_commit(self._client, dataset, call.unconfirmed_commit)
         if draft_name is None:
             draft_name = generate_draft_name()
         draft = self._client.publish(dataset, draft=draft_name, is_checkpoint=True)
@@ -187,7 +189,7 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
             require_planned_items(metadata)
             draft.write(METADATA_KEY, pickle.dumps(metadata))
             # The delayed commit of a dead job must not become `latest` after its successor's save.
-            draft.expect_unchanged([METADATA_KEY])
+            call.conflict_check.guard_commit(draft)
             writers = [_METADATA_WRITER, *map(_get_writer_name, range(len(results)))]
             self.published = published = commit_draft(self._client, draft, writers)
         setattr(metadata, VERSION_ATTRIBUTE, published.number)

@@ -122,6 +122,31 @@ def check_process_order(dataset):
     assert load_steps(dataset) == [[step, step] for step in range(4)]
 
 
+class UnconfirmingWriter(CheckpointWriter):
+    """Its commit gets no reply, and has no effect until it is repeated."""
+
+    def finish(self, *arguments, **options):
+        error = tidepool.RetryableError("the source is stopped")
+        with (
+            mock.patch.object(tidepool.Draft, "commit", side_effect=error),
+            mock.patch.object(tidepool.Draft, "_abort_after_failure"),
+        ):
+            super().finish(*arguments, **options)
+
+
+def check_unconfirmed_commit(dataset):
+    process, thread = AsyncCheckpointerType.PROCESS, AsyncCheckpointerType.THREAD
+    for step, failing_type, next_type in ((0, process, thread), (2, thread, process)):
+        future = dcp.async_save(
+            create_state(step),
+            storage_writer=UnconfirmingWriter(dataset),
+            async_checkpointer_type=failing_type,
+        )
+        assert "the source is stopped" in str(future.exception())
+        start_save(dataset, create_state(step + 1), async_checkpointer_type=next_type).result()
+    assert load_steps(dataset) == [[step, step] for step in range(4)]
+
+
 def check_shared_stager(dataset):
     is_restaged = threading.Event()
 

@@ -9,7 +9,6 @@ import signal
 import subprocess
 import sys
 import threading
-import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
@@ -25,7 +24,7 @@ import tidepool
 from tests.cluster.recovery.test_partial_restore import erase_catalog, wait_for_index
 from tests.python.checkpoints.format_1_checkpoint_job import create_state as create_format_1_state
 from tests.support.cluster import wait_until
-from tidepool.torch import CheckpointReader, CheckpointWriter
+from tidepool.torch import CheckpointReader, CheckpointWriter, load_checkpoint
 from tidepool.torch._checkpoint import conflicts as checkpoint_conflicts
 
 SHARDED_JOB = Path(__file__).with_name("sharded_checkpoint_job.py")
@@ -218,23 +217,6 @@ def patch_first_listing(monkeypatch, before=lambda: None, after=lambda: None):
     monkeypatch.setattr(tidepool.Client, "list_versions", list_between_calls)
 
 
-def delay_first_listing(monkeypatch, action=lambda: None):
-    """Makes the next listing take an hour, in which `action` runs."""
-    read_time = checkpoint_conflicts._read_boot_time
-
-    def advance_time():
-        monkeypatch.setattr(checkpoint_conflicts, "_read_boot_time", lambda: read_time() + 3600)
-        action()
-
-    patch_first_listing(monkeypatch, before=advance_time)
-
-
-@pytest.fixture
-def long_listing_timeout(monkeypatch):
-    """Makes the outcome of a first save independent of the machine's load."""
-    monkeypatch.setattr(checkpoint_conflicts, "_LISTING_TIMEOUT_SECONDS", 120)
-
-
 def save_step(dataset, step, **options):
     dcp.save({"step": step}, storage_writer=CheckpointWriter(dataset), **options)
 
@@ -251,7 +233,6 @@ def save_as_another_job(client, dataset, directory, step):
         draft.write_directory(directory)
 
 
-@pytest.mark.usefixtures("long_listing_timeout")
 def test_queued_save_does_not_replace_another_jobs(client, dataset, tmp_path):
     def start_save(step, planner=None):
         return dcp.async_save(
@@ -263,6 +244,7 @@ def test_queued_save_does_not_replace_another_jobs(client, dataset, tmp_path):
         is_replaced.wait(120)
 
     save_as_another_job(client, dataset, tmp_path / "first", 1)
+    CheckpointWriter(dataset).allow_replacement()
     client.set_retention(dataset, 1)
     has_draft, is_replaced = threading.Event(), threading.Event()
     futures = [start_save(2, BlockingSavePlanner(wait_for_successor))]
@@ -285,79 +267,124 @@ def test_save_whose_first_request_is_delayed_conflicts(start_cluster, is_async):
         "writer = storage.CheckpointWriter('model', config=sys.argv[1]);"
         "dcp.save({'step': 100}, storage_writer=writer)"
     )
-    has_successor = threading.Event()
 
     def run_successor():
-        time.sleep(checkpoint_conflicts._LISTING_TIMEOUT_SECONDS)
         subprocess.run([sys.executable, "-c", successor, config], check=True)
-        has_successor.set()
 
     save_state = (lambda **options: dcp.async_save(**options).result()) if is_async else dcp.save
     with pytest.MonkeyPatch.context() as monkeypatch:
         patch_first_listing(monkeypatch, before=run_successor)
-        with pytest.raises(dcp.CheckpointException, match="took over 1 s"):
+        with pytest.raises(dcp.CheckpointException, match="neither saved nor loaded"):
             save_state(
                 state_dict={"step": 1},
                 storage_writer=CheckpointWriter("model", config=config),
-                planner=DelayedDraftPlanner(lambda: has_successor.wait(120)),
             )
     dcp.load(state := {"step": 0}, storage_reader=CheckpointReader("model", config=config))
     assert state == {"step": 100}
 
 
-@pytest.mark.usefixtures("long_listing_timeout")
-@pytest.mark.parametrize("remedy", ["repeat", "read_metadata", "allow_replacement"])
-def test_first_save_with_a_late_listing_has_a_remedy(
-    client, dataset, tmp_path, monkeypatch, remedy
-):
-    delay_first_listing(monkeypatch, lambda: save_as_another_job(client, dataset, tmp_path, 100))
-    with pytest.raises(dcp.CheckpointException, match=r"allow_replacement.*repeat the save"):
-        save_step(dataset, 1)
+@pytest.mark.parametrize("remedy", ["read_metadata", "allow_replacement"])
+def test_job_that_loaded_nothing_replaces_no_checkpoint(client, dataset, tmp_path, remedy):
+    writer = CheckpointWriter(dataset)
+    save_as_another_job(client, dataset, tmp_path, 100)
+    for _ in range(2):
+        with pytest.raises(dcp.CheckpointException, match="allow_replacement"):
+            dcp.save({"step": 1}, storage_writer=writer)
     if remedy == "read_metadata":
         CheckpointReader(dataset).read_metadata()
-    elif remedy == "allow_replacement":
-        CheckpointWriter(dataset).allow_replacement()
-    if remedy != "repeat":
-        delay_first_listing(monkeypatch)
+    else:
+        writer.allow_replacement()
     save_step(dataset, 2)
     assert load_steps(client, dataset) == [100, 2]
 
 
-@pytest.mark.usefixtures("long_listing_timeout")
-@pytest.mark.parametrize("origin", ["empty", "saved", "loaded"])
-def test_late_listing_does_not_fail_a_save_that_replaces_nothing_unknown(
-    client, dataset, tmp_path, monkeypatch, origin
-):
-    if origin == "saved":
+def test_empty_dataset_stays_the_baseline(client, dataset, tmp_path):
+    with pytest.raises(tidepool.NotFoundError):
+        CheckpointReader(dataset)
+    for step in (100, 200):
+        save_as_another_job(client, dataset, tmp_path / str(step), step)
+    dcp.load({"step": 0}, storage_reader=CheckpointReader(f"{dataset}@1"))
+    with pytest.raises(dcp.CheckpointException, match="neither saved nor loaded"):
         save_step(dataset, 1)
-    elif origin == "loaded":
-        save_as_another_job(client, dataset, tmp_path, 1)
-        dcp.load({"step": 0}, storage_reader=CheckpointReader(dataset))
-    delay_first_listing(monkeypatch)
-    save_step(dataset, 2)
-    assert load_steps(client, dataset)[-1] == 2
+    assert load_steps(client, dataset) == [100, 200]
 
 
-@pytest.mark.usefixtures("long_listing_timeout")
-def test_slow_metadata_read_does_not_fail_a_first_save(client, dataset, tmp_path, monkeypatch):
-    save_as_another_job(client, dataset, tmp_path, 1)
-    read_metadata = checkpoint_conflicts._read_metadata
-
-    def read_after_deadline(*arguments):
-        monkeypatch.setattr(checkpoint_conflicts, "_read_boot_time", lambda: float("inf"))
-        return read_metadata(*arguments)
-
-    monkeypatch.setattr(checkpoint_conflicts, "_read_metadata", read_after_deadline)
-    save_step(dataset, 2)
-    assert load_steps(client, dataset) == [1, 2]
+@pytest.mark.parametrize("is_open", [False, True])
+def test_baseline_is_that_of_the_readers_creation(client, dataset, tmp_path, is_open):
+    save_as_another_job(client, dataset, tmp_path / "first", 1)
+    reader = CheckpointReader(client.open(f"{dataset}@1") if is_open else f"{dataset}@1")
+    save_as_another_job(client, dataset, tmp_path / "successor", 100)
+    dcp.load({"step": 0}, storage_reader=reader)
+    with pytest.raises(dcp.CheckpointException, match="neither saved nor loaded"):
+        save_step(dataset, 2)
+    assert load_steps(client, dataset) == [1, 100]
 
 
-@pytest.mark.usefixtures("long_listing_timeout")
+@pytest.mark.parametrize("has_successor", [False, True])
+@pytest.mark.parametrize("version", ["latest", "1"])
+@pytest.mark.parametrize("method", ["url", "load_checkpoint"])
+def test_load_without_a_reader_establishes_the_baseline(
+    client, dataset, tmp_path, method, version, has_successor
+):
+    for step in (1, 2):
+        save_as_another_job(client, dataset, tmp_path / str(step), step)
+    if method == "url":
+        dcp.load({"step": 0}, checkpoint_id=f"tidepool://{dataset}@{version}")
+    else:
+        load_checkpoint(f"{dataset}@{version}", {"step": 0})
+    commit_evaluation(client, dataset)
+    if has_successor:
+        save_as_another_job(client, dataset, tmp_path / "successor", 100)
+    with contextlib.suppress(dcp.CheckpointException):
+        save_step(dataset, 3)
+    assert load_steps(client, dataset)[-1] == (100 if has_successor else 3)
+
+
+def publish_weights(client, dataset, **options):
+    with client.publish(dataset, **options) as draft:
+        draft.write("model.safetensors", os.urandom(8))
+    return draft.published
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+@pytest.mark.parametrize("phase", ["write", "commit"])
+def test_save_conflicts_with_a_concurrent_checkpoint_of_another_format(
+    client, dataset, monkeypatch, phase, is_empty
+):
+    commit = tidepool.Draft.commit
+
+    def publish_successor():
+        monkeypatch.setattr(tidepool.Draft, "commit", commit)
+        publish_weights(client, dataset, draft="successor", is_checkpoint=True)
+
+    def commit_after_successor(*arguments):
+        publish_successor()
+        return commit(*arguments)
+
+    if not is_empty:
+        publish_weights(client, dataset, is_checkpoint=True)
+    CheckpointWriter(dataset).allow_replacement()
+    if phase == "commit":
+        monkeypatch.setattr(tidepool.Draft, "commit", commit_after_successor)
+    planner = BlockingSavePlanner(publish_successor) if phase == "write" else None
+    with pytest.raises(dcp.CheckpointException, match="ConflictError"):
+        save_step(dataset, 1, planner=planner)
+    assert client.list_versions(dataset)[-1].draft == "successor"
+
+
+def test_log_write_does_not_fail_the_first_save(client, dataset, file_system):
+    file_system.pipe(f"{dataset}/log", b"started")
+    planner = BlockingSavePlanner(lambda: file_system.pipe(f"{dataset}/log", b"saving"))
+    save_step(dataset, 1, planner=planner)
+    assert client.list_versions(dataset)[-1].is_checkpoint
+
+
 @pytest.mark.parametrize("origin", ["saved", "@latest", "@1", "@2"])
 def test_outdated_job_does_not_replace_its_successors_checkpoint(client, dataset, tmp_path, origin):
     for step in (1, 2):
         save_as_another_job(client, dataset, tmp_path / str(step), step)
     if origin == "saved":
+        CheckpointWriter(dataset).allow_replacement()
         save_step(dataset, 3)
     else:
         dcp.load({"step": 0}, storage_reader=CheckpointReader(dataset + origin))
@@ -369,18 +396,6 @@ def test_outdated_job_does_not_replace_its_successors_checkpoint(client, dataset
     CheckpointReader(dataset).read_metadata()
     save_step(dataset, 5)
     assert load_steps(client, dataset)[-2:] == [100, 5]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a job that starts later")
-@pytest.mark.usefixtures("long_listing_timeout")
-def test_job_that_pauses_before_its_first_save_keeps_its_successors_checkpoint(
-    client, dataset, tmp_path
-):
-    writer = CheckpointWriter(dataset)
-    save_as_another_job(client, dataset, tmp_path, 100)
-    with contextlib.suppress(dcp.CheckpointException):
-        dcp.save({"step": 1}, storage_writer=writer)
-    assert load_steps(client, dataset)[-1] == 100
 
 
 @pytest.mark.parametrize("is_checkpoint", [False, True])
@@ -399,13 +414,13 @@ def test_refused_save_has_a_remedy_if_latest_has_no_metadata(
     assert client.list_versions(dataset)[-1].number == draft.published.number + 1
 
 
-def test_save_without_a_baseline_does_not_replace_any_version(client, dataset, monkeypatch):
-    """Retention may have deleted a successor's checkpoint in favor of that version."""
-    with client.publish(dataset) as draft:
-        draft.write("model.safetensors", b"weights")
-    delay_first_listing(monkeypatch)
-    with pytest.raises(dcp.CheckpointException, match="took over"):
+def test_job_that_loaded_nothing_does_not_replace_its_successors_export(client, dataset, tmp_path):
+    save_as_another_job(client, dataset, tmp_path, 100)
+    client.set_retention(dataset, 1)
+    export = publish_weights(client, dataset)
+    with pytest.raises(dcp.CheckpointException, match="neither saved nor loaded"):
         save_step(dataset, 1)
+    assert client.list_versions(dataset) == [export]
 
 
 def test_outdated_job_does_not_replace_an_uploaded_checkpoint(
@@ -468,7 +483,6 @@ def test_first_save_after_allow_replacement_survives_a_paused_metadata_node(
     assert writer.published.number == 2
 
 
-@pytest.mark.usefixtures("long_listing_timeout")
 def test_job_that_resumes_from_an_earlier_version_saves(client, dataset, tmp_path):
     for step in (1, 2):
         save_as_another_job(client, dataset, tmp_path / str(step), step)
@@ -546,21 +560,21 @@ class DelayedDraftPlanner(dcp.DefaultSavePlanner):
         return super().create_local_plan()
 
 
-@pytest.mark.usefixtures("long_listing_timeout")
 @pytest.mark.parametrize("origin", ["saved", "loaded", "unread"])
 def test_commit_of_another_key_does_not_fail_a_pending_save(client, dataset, tmp_path, origin):
     save_as_another_job(client, dataset, tmp_path, 0)
-    if origin == "saved":
-        dcp.save({"step": 1}, storage_writer=CheckpointWriter(dataset))
-    elif origin == "loaded":
+    if origin == "loaded":
         assert load_steps(client, dataset) == [0]
+    else:
+        CheckpointWriter(dataset).allow_replacement()
+    if origin == "saved":
+        save_step(dataset, 1)
     client.set_retention(dataset, 1)
     planner = DelayedDraftPlanner(lambda: commit_evaluation(client, dataset))
     dcp.save({"step": 2}, storage_writer=CheckpointWriter(dataset), planner=planner)
     assert load_steps(client, dataset)[-1] == 2
 
 
-@pytest.mark.usefixtures("long_listing_timeout")
 @pytest.mark.parametrize("phase", ["first_request", "first_reply", "staging"])
 def test_commit_of_another_key_does_not_fail_a_first_save(
     client, dataset, tmp_path, monkeypatch, phase
@@ -582,6 +596,7 @@ def test_commit_of_another_key_does_not_fail_a_first_save(
     patch_first_listing(
         monkeypatch, lambda: commit_once("first_request"), lambda: commit_once("first_reply")
     )
+    CheckpointWriter(dataset).allow_replacement()
     dcp.async_save({"step": CommittingValue()}, storage_writer=CheckpointWriter(dataset)).result()
     assert load_steps(client, dataset) == [1]
 
@@ -597,7 +612,6 @@ def test_async_save_returns_while_its_first_request_is_pending(client, dataset, 
     assert load_steps(client, dataset) == [1]
 
 
-@pytest.mark.usefixtures("long_listing_timeout")
 def test_pending_save_does_not_replace_a_published_directory(client, dataset, tmp_path):
     def publish_successor():
         dcp.save({"step": 200}, checkpoint_id=tmp_path)
@@ -669,6 +683,7 @@ def test_pending_save_does_not_hide_the_version_of_its_name(file_system, dataset
         "failed_write",
         "skipped_call",
         "process_order",
+        "unconfirmed_commit",
         "shared_stager",
         "pending_collective",
         "replaced_load",

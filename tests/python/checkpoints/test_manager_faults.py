@@ -152,12 +152,61 @@ def test_outdated_job_cannot_replace_its_successor(client, dataset):
     assert [info.draft for info in client.list_versions(dataset)] == ["step-1", "step-2", "step-3"]
 
 
+@pytest.mark.parametrize("has_version", [False, True])
+def test_first_save_without_a_restore_cannot_end_a_later_job(client, dataset, has_version):
+    outdated = CheckpointManager(dataset)
+    with CheckpointManager(dataset) as successor:
+        successor.restore({"job": None})
+        if has_version:
+            successor.publish_step(100, {"job": "successor"})
+        for step in (1, 2):
+            with pytest.raises(tidepool.ConflictError, match="call restore"):
+                outdated.save(step, {"job": "outdated"})
+        successor.publish_step(200, {"job": "successor"})
+    assert client.list_versions(dataset)[-1].draft == "step-200"
+    with outdated:
+        assert outdated.restore({"job": None}).step == 200
+        outdated.publish_step(201, {"job": "resumed"})
+
+
+def test_first_save_with_a_delayed_join_cannot_replace_a_later_job(client, dataset):
+    class DelayedManager(CheckpointManager):
+        def _join_job(self, **options):
+            with CheckpointManager(dataset) as successor:
+                successor.publish_step(100, {"job": "successor"})
+            return super()._join_job(**options)
+
+    with pytest.raises(tidepool.ConflictError, match="neither saved nor loaded"):
+        DelayedManager(dataset).publish_step(1, {"job": "outdated"})
+    assert [info.draft for info in client.list_versions(dataset)] == ["step-100"]
+
+
+def test_delayed_restore_of_a_version_cannot_end_a_later_job(client, dataset):
+    class DelayedItem:
+        def state_dict(self):
+            return {"value": 1}
+
+        def load_state_dict(self, _state):
+            successor.publish_step(100, state)
+
+    state = {"item": DelayedItem()}
+    with CheckpointManager(dataset) as first:
+        first.publish_step(1, state)
+    with CheckpointManager(dataset) as successor:
+        with pytest.raises(tidepool.ConflictError, match="neither saved nor loaded"):
+            CheckpointManager(dataset).restore(state, version=1)
+        successor.publish_step(200, state)
+    assert client.list_versions(dataset)[-1].draft == "step-200"
+
+
 @pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 def test_outdated_manager_cannot_replace_the_save_of_a_checkpoint_writer(client, dataset):
     outdated = CheckpointManager(dataset)
     outdated.save(1, {"job": "outdated"})
     outdated.wait()
-    dcp.save({"job": "successor"}, storage_writer=CheckpointWriter(dataset, draft="successor"))
+    writer = CheckpointWriter(dataset, draft="successor")
+    writer.allow_replacement()
+    dcp.save({"job": "successor"}, storage_writer=writer)
     with contextlib.suppress(tidepool.ConflictError):
         outdated.save(2, {"job": "outdated"})
         outdated.wait()
@@ -190,10 +239,9 @@ def test_writer_succeeds_a_manager_without_a_version(client, dataset, has_baseli
         writer.allow_replacement()
     with CheckpointManager(dataset) as manager:
         manager.restore({})
-    if has_baseline:
-        with pytest.raises(dcp.CheckpointException, match="allow_replacement"):
-            dcp.save({"step": 0}, storage_writer=writer)
-        writer.allow_replacement()
+    with pytest.raises(dcp.CheckpointException, match="allow_replacement"):
+        dcp.save({"step": 0}, storage_writer=writer)
+    writer.allow_replacement()
     for step in (1, 2):
         dcp.save({"step": step}, storage_writer=writer)
     assert len(client.list_versions(dataset)) == 2

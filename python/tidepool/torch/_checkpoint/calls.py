@@ -19,6 +19,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
+from pathlib import Path
 from typing import Any, NamedTuple, cast
 
 import torch.distributed as dist
@@ -27,6 +28,7 @@ from torch.distributed.checkpoint._async_process_executor import (
     _ProcessBasedAsyncCheckpointExecutor,
 )
 from torch.distributed.checkpoint._async_thread_executor import _ThreadBasedAsyncCheckpointExecutor
+from torch.distributed.checkpoint.api import CheckpointException
 from torch.distributed.checkpoint.metadata import Metadata
 from torch.distributed.checkpoint.staging import DefaultStager
 from torch.distributed.checkpoint.storage import StorageWriter
@@ -34,6 +36,11 @@ from torch.distributed.checkpoint.storage import StorageWriter
 from tidepool._call_stack import has_signal_handler
 from tidepool.errors import TidepoolError
 from tidepool.torch._checkpoint.conflicts import ConflictCheck
+from tidepool.torch._checkpoint.drafts import (
+    COMMIT_ATTRIBUTE,
+    UnconfirmedCommit,
+    unconfirmed_commits,
+)
 from tidepool.torch._checkpoint.staging import (
     require_default_stager_support,
     wait_for_queued_kernels,
@@ -61,7 +68,9 @@ class SaveCall:
     """One rank's call of a save function."""
 
     identity: SaveIdentity
+    config_path: Path
     conflict_check: ConflictCheck
+    unconfirmed_commit: UnconfirmedCommit | None = None  # For a checkpoint process.
     failure: str | None = None  # A formatted traceback, which can always be pickled.
     failure_class: type[TidepoolError] = TidepoolError
     interruption: Exception | None = None  # A signal handler's, which `async_save` also raises.
@@ -87,7 +96,7 @@ class OrderedWriter(StorageWriter):
     """A writer whose saves this module identifies and orders."""
 
     @abc.abstractmethod
-    def create_call(self, checkpoint_id: Any, call_number: int, is_coordinator: bool) -> SaveCall:
+    def create_call(self, checkpoint_id: Any, call_number: int) -> SaveCall:
         """Describe a save that the current thread has just requested."""
 
 
@@ -135,7 +144,7 @@ _end_events: weakref.WeakKeyDictionary[threading.Thread, threading.Event] = (
 )
 current_call: ContextVar[SaveCall | None] = ContextVar("save_call", default=None)
 _call_counts: weakref.WeakKeyDictionary[dist.ProcessGroup, int] = weakref.WeakKeyDictionary()
-_process_saves: set[Future[Metadata]] = set()
+_process_saves: dict[Future[Metadata], SaveCall] = {}
 os.register_at_fork(after_in_child=_process_saves.clear)
 
 
@@ -167,10 +176,16 @@ def wait_for_earlier_threads() -> None:
 
 def _wait_for_process_saves() -> None:
     """PyTorch's pipe to its checkpoint process supports only one request at a time."""
-    for future in _process_saves.copy():
+    for future, call in _process_saves.copy().items():
+        key = call.config_path, call.identity.dataset
         with contextlib.suppress(concurrent.futures.CancelledError):
-            future.exception()
-        _process_saves.discard(future)
+            if (error := future.exception()) is None:
+                unconfirmed_commits.pop(key, None)
+            elif isinstance(error, CheckpointException):
+                for cause, _ in error.failures.values():
+                    if commit := getattr(cause, COMMIT_ATTRIBUTE, None):
+                        unconfirmed_commits[key] = commit
+        _process_saves.pop(future, None)
 
 
 def _record_process_save(call: SaveCall, future: Future[Metadata]) -> None:
@@ -181,20 +196,19 @@ def _record_process_save(call: SaveCall, future: Future[Metadata]) -> None:
 
 def _begin_call(writer: OrderedWriter, arguments: dict[str, Any]) -> SaveCall:
     """Number the call that has `arguments`, and wait for the saves that it must not overlap."""
-    call_number, rank = 0, 0
+    call_number = 0
     if dist.is_initialized() and not arguments["no_dist"]:
         group: Any = arguments["process_group"] or dist.group.WORLD
         call_number = _call_counts[group] = _call_counts.get(group, 0) + 1
-        rank = dist.get_rank(group)
-    call = writer.create_call(arguments["checkpoint_id"], call_number, rank == 0)
+    call = writer.create_call(arguments["checkpoint_id"], call_number)
     _wait_for_process_saves()
+    checkpointer_type = arguments.get("async_checkpointer_type")
+    is_process_based = checkpointer_type == state_dict_saver.AsyncCheckpointerType.PROCESS
     # Another stager may reuse the buffers from which an earlier save still writes.
-    if (
-        arguments.get("async_stager", writer) is not writer
-        or arguments.get("async_checkpointer_type")
-        == state_dict_saver.AsyncCheckpointerType.PROCESS
-    ):
+    if is_process_based or arguments.get("async_stager", writer) is not writer:
         wait_for_earlier_threads()
+    if is_process_based:
+        call.unconfirmed_commit = unconfirmed_commits.get((call.config_path, call.identity.dataset))
     return call
 
 
@@ -233,7 +247,7 @@ def _wrap_executor(executor_class: Any) -> None:
         interruption, call.interruption = call.interruption, None
         future = method(executor, _StagedStateFuture(call, staging_future_or_state_dict), **options)
         if executor_class is _ProcessBasedAsyncCheckpointExecutor:
-            _process_saves.add(future)
+            _process_saves[future] = call
             future.add_done_callback(functools.partial(_record_process_save, call))
         if interruption is not None:  # The started save fails on all ranks, which stay in step.
             raise interruption

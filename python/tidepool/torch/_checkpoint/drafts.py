@@ -6,6 +6,7 @@ import re
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 from tidepool.client import Client
 from tidepool.draft import Draft
@@ -14,9 +15,22 @@ from tidepool.records import VersionInfo
 
 _GENERATED_NAME_PATTERN = re.compile(r"save-[0-9a-f]{32}")
 
-# By configuration and dataset, the draft and writers of a commit whose outcome is unknown.
-_unconfirmed_commits: dict[tuple[Path, str], tuple[Draft, list[str]]] = {}
-os.register_at_fork(after_in_child=_unconfirmed_commits.clear)
+# It has no objects, so any process can repeat its finish and commit.
+_COMMIT_WRITER = "commit"
+# Of an exception, which is all that a checkpoint process returns of a failed save.
+COMMIT_ATTRIBUTE = "tidepool_unconfirmed_commit"
+
+
+class UnconfirmedCommit(NamedTuple):
+    """A commit whose outcome is unknown."""
+
+    draft_handle: str
+    writers: list[str]
+
+
+# By configuration and dataset.
+unconfirmed_commits: dict[tuple[Path, str], UnconfirmedCommit] = {}
+os.register_at_fork(after_in_child=unconfirmed_commits.clear)
 
 
 @contextlib.contextmanager
@@ -34,6 +48,10 @@ def generate_draft_name() -> str:
     return f"save-{uuid.uuid4().hex}"
 
 
+def _send_commit(client: Client, commit: UnconfirmedCommit) -> VersionInfo:
+    return client.join_draft(commit.draft_handle, _COMMIT_WRITER).commit(commit.writers)
+
+
 def commit_draft(client: Client, draft: Draft, writers: list[str]) -> VersionInfo:
     """Commit `draft`, and then abort the other saves' drafts, such as those of killed ranks.
 
@@ -48,28 +66,34 @@ def commit_draft(client: Client, draft: Draft, writers: list[str]) -> VersionInf
         and not item.has_base
         and _GENERATED_NAME_PATTERN.fullmatch(item.name)
     ]
+    draft.finish()
     key = client.config_path, draft.dataset
-    _unconfirmed_commits[key] = draft, writers
-    published = draft.commit(writers)
-    _unconfirmed_commits.pop(key, None)
+    unconfirmed_commits[key] = commit = UnconfirmedCommit(draft.handle, writers)
+    try:
+        published = _send_commit(client, commit)
+    except TidepoolError as error:
+        setattr(error, COMMIT_ATTRIBUTE, commit)
+        raise
+    unconfirmed_commits.pop(key, None)
     for handle in superseded_handles:
         with contextlib.suppress(TidepoolError):  # It has another owner, or has ended.
             client.abort_draft(handle)
     return published
 
 
-def resolve_unconfirmed_commit(client: Client, dataset: str) -> None:
-    """Wait until this process's failed commit is visible or refused.
+def resolve_unconfirmed_commit(
+    client: Client, dataset: str, callers_commit: UnconfirmedCommit | None
+) -> None:
+    """Wait until this process's failed commit, and `callers_commit`, are visible or refused.
 
-    If it became visible only after the next draft has begun, that draft would conflict with it.
+    If one became visible only after the next draft has begun, that draft would conflict with it.
     """
     key = client.config_path, dataset
-    if unconfirmed := _unconfirmed_commits.get(key):
-        draft, writers = unconfirmed
+    for commit in filter(None, [callers_commit, unconfirmed_commits.get(key)]):
         try:
-            draft.commit(writers)
+            _send_commit(client, commit)
         except RetryableError:
             raise
         except TidepoolError:
             pass  # It is aborted or refused.
-        _unconfirmed_commits.pop(key, None)
+    unconfirmed_commits.pop(key, None)

@@ -15,8 +15,9 @@ import torch
 from torch.distributed.checkpoint.filesystem import _StorageInfo
 from torch.distributed.checkpoint.metadata import Metadata, MetadataIndex, TensorStorageMetadata
 
+from tidepool._checkpoint_baseline import METADATA_KEY
 from tidepool.errors import InvalidArgumentError, MalformedDataError, NotFoundError
-from tidepool.torch._checkpoint.conflicts import METADATA_KEY, record_loaded_version
+from tidepool.torch._checkpoint.conflicts import record_loaded_version
 from tidepool.torch._manager.index import HEADER_KEY
 from tidepool.version import Version
 

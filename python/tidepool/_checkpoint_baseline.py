@@ -1,0 +1,151 @@
+"""The checkpoints that a job may replace: those that it saw when it started, and those it loads.
+
+A save never adds to them, because a listing after a pause would include the successor's checkpoint.
+See journal/design/checkpoint-conflicts.md.
+"""
+
+import contextlib
+import dataclasses
+import hashlib
+import sys
+from pathlib import Path
+
+from tidepool.client import Client, _parse_version
+from tidepool.errors import ConflictError, NotFoundError, PermissionDeniedError, RetryableError
+from tidepool.records import VersionInfo
+from tidepool.version import Version
+
+METADATA_KEY = ".metadata"
+_ADVICE = "stop the outdated job, or give each job its own dataset"
+
+
+@dataclasses.dataclass
+class Baseline:
+    """What a job knows of one dataset. The default is that of an empty dataset."""
+
+    is_established: bool = False  # Afterwards only `allow_replacement` adds a listing.
+    # Of the versions that a save may replace. After a restore, a later version's can be lower.
+    numbers: frozenset[int] = frozenset()
+    # Of metadata. They identify a checkpoint in later versions that change only other objects.
+    digests: frozenset[bytes] = frozenset()
+    attempt: int = 0  # Of a `CheckpointManager` job that had no version.
+    saved_number: int = 0  # Of its last save.
+    saved_id: str = ""  # Of that save, whose prefix is another one in a forked child.
+
+    def add_listing(self, client: Client, dataset: str) -> list[VersionInfo]:
+        """Make the current versions and manager known, without a read from the source."""
+        attempt = client._native.find_unpublished_attempt(dataset)
+        versions = _list_versions(client, dataset)
+        self.numbers |= {info.number for info in versions}
+        self.attempt, self.is_established = attempt, True
+        return versions
+
+    def add_metadata(self, content: bytes) -> None:
+        self.digests |= {hashlib.sha256(content).digest()}
+
+    def require_known_manager(self, client: Client, dataset: str, remedy: str) -> None:
+        """Call it before `require_known_checkpoint`, which covers a manager that has a version."""
+        if client._native.find_unpublished_attempt(dataset) not in (0, self.attempt):
+            raise ConflictError(
+                f"a CheckpointManager job that this job does not know uses {dataset!r}: "
+                f"{_ADVICE}. {remedy}"
+            )
+
+    def require_known_checkpoint(
+        self, client: Client, dataset: str, remedy: str, own_ids: tuple[str, ...] = ()
+    ) -> list[VersionInfo]:
+        """Return the versions if the newest checkpoint is known, or has one of `own_ids`."""
+        while True:
+            with contextlib.suppress(NotFoundError):  # A listed version was deleted meanwhile.
+                versions = _list_versions(client, dataset)
+                if unknown := self._find_unknown_version(client, versions, own_ids):
+                    raise ConflictError(
+                        f"{unknown.path} is a checkpoint that this job has neither saved nor "
+                        f"loaded: {_ADVICE}. {remedy}"
+                    )
+                return versions
+
+    def _find_unknown_version(
+        self, client: Client, versions: list[VersionInfo], own_ids: tuple[str, ...]
+    ) -> VersionInfo | None:
+        newest_known = next((info for info in versions[::-1] if info.number in self.numbers), None)
+        for info in reversed(versions):
+            if info is newest_known:
+                return None
+            if (content := read_metadata(client, info)) is None:
+                continue
+            is_known = (
+                any(own_id and own_id.encode() in content for own_id in own_ids)
+                or hashlib.sha256(content).digest() in self.digests
+                or (newest_known and content == read_metadata(client, newest_known))
+            )
+            return None if is_known else info
+        # Retention may have deleted a successor's checkpoint in favor of its export.
+        if not self.numbers and versions and versions[0].number > 1:
+            return next((info for info in reversed(versions) if not info.is_partial), None)
+        return None
+
+
+# A forked child inherits them, since it also inherits the state that it would save.
+_process_baselines: dict[tuple[Path, str], Baseline] = {}
+
+
+def get_process_baseline(client: Client, dataset: str) -> Baseline:
+    return _process_baselines.setdefault((client.config_path, dataset), Baseline())
+
+
+def _list_versions(client: Client, dataset: str) -> list[VersionInfo]:
+    try:
+        return client.list_versions(dataset)
+    except NotFoundError:
+        return []
+
+
+def read_metadata(client: Client, info: VersionInfo) -> bytes | None:
+    """Return None if `info` is no checkpoint, and its content id if it has another format."""
+    with client.open(info.path) as version:
+        if METADATA_KEY in version:
+            return version.read(METADATA_KEY)
+    return info.content_id.encode() if info.is_checkpoint and not info.is_partial else None
+
+
+def is_first_rank() -> bool:
+    """Return whether this process is rank 0 of `torch.distributed`, or has no process group."""
+    dist = sys.modules.get("torch.distributed")
+    return not (dist and dist.is_available() and dist.is_initialized() and dist.get_rank())
+
+
+def is_opened_as_latest(version: Version) -> bool:
+    return id(version) in version.client._latest_versions
+
+
+def _list_once(client: Client, dataset: str) -> None:
+    baseline = get_process_baseline(client, dataset)
+    if not baseline.is_established:
+        with contextlib.suppress(PermissionDeniedError):  # Such a client cannot save.
+            baseline.add_listing(client, dataset)
+
+
+def open_for_load(client: Client, path: str, pin: str | None = None) -> Version:
+    """Open `path`, and establish the process's baseline even if the version does not exist."""
+    dataset, _, _ = _parse_version(path)
+    if is_first_rank():  # A listing after the open could include a newer checkpoint.
+        _list_once(client, dataset)
+    try:
+        return client.open(path, pin=pin)
+    except NotFoundError:
+        get_process_baseline(client, dataset).is_established = True
+        raise
+
+
+def establish_baseline(version: Version, is_coordinator: bool) -> None:
+    """Establish the process's baseline from a `version` that it loads, unless it has one."""
+    baseline = get_process_baseline(version.client, version.dataset)
+    if baseline.is_established:
+        return
+    # A job that resumes from an earlier version replaces the later ones.
+    if is_coordinator and not is_opened_as_latest(version):
+        with contextlib.suppress(RetryableError):  # An open version needs no metadata service.
+            _list_once(version.client, version.dataset)
+    baseline.numbers |= {version.number}
+    baseline.is_established = True

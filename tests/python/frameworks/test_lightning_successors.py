@@ -1,0 +1,66 @@
+"""An outdated Lightning job that saves by URL must not overwrite its successor's files."""
+
+import io
+
+import pytest
+import torch
+from lightning.pytorch.plugins import TorchCheckpointIO
+
+import tidepool
+
+pytestmark = pytest.mark.usefixtures("client")
+
+
+def save_step(dataset, step):
+    TorchCheckpointIO().save_checkpoint({"step": step}, f"tidepool://{dataset}/run/last.ckpt")
+
+
+def load_step(root, name="last"):
+    return TorchCheckpointIO().load_checkpoint(f"tidepool://{root}/run/{name}.ckpt")["step"]
+
+
+def save_as_another_job(client, dataset, step, name="last"):
+    torch.save({"step": step}, content := io.BytesIO())
+    with client.publish(dataset, base="latest" if step > 1 else None) as draft:
+        draft.write(f"run/{name}.ckpt", content.getvalue())
+
+
+def read_latest_step(client, dataset):
+    with client.open(dataset) as version:
+        return torch.load(io.BytesIO(version.read("run/last.ckpt")))["step"]
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+@pytest.mark.parametrize("origin", ["saved", "last", "other_file", "earlier_version"])
+def test_job_replaces_only_the_files_of_its_baseline(client, dataset, origin, has_successor):
+    save_as_another_job(client, dataset, 1, "best")
+    save_as_another_job(client, dataset, 2)
+    if origin == "saved":
+        save_step(dataset, 3)
+    elif origin == "earlier_version":
+        load_step(f"{dataset}@1", "best")
+    else:
+        load_step(dataset, "last" if origin == "last" else "best")
+    if has_successor:
+        save_as_another_job(client, dataset, 100)
+    for step in (4, 5):
+        if has_successor:
+            with pytest.raises(tidepool.ConflictError, match="another job has saved"):
+                save_step(dataset, step)
+        else:
+            save_step(dataset, step)
+        assert read_latest_step(client, dataset) == (100 if has_successor else step)
+
+
+@pytest.mark.parametrize("remedy", ["load", "remove"])
+def test_refused_save_has_a_remedy(client, file_system, dataset, remedy):
+    save_step(dataset, 1)
+    save_as_another_job(client, dataset, 100)
+    with pytest.raises(tidepool.ConflictError, match="load or remove"):
+        save_step(dataset, 2)
+    if remedy == "load":
+        assert load_step(dataset) == 100
+    else:
+        file_system.rm(f"{dataset}/run/last.ckpt")
+    save_step(dataset, 101)
+    assert read_latest_step(client, dataset) == 101
