@@ -5,7 +5,9 @@ clocks. After three fixes it had two 10 s constants and up to 10 listings, and i
 checkpoint](../bugs/wrong-clock-lets-delayed-save-replace-successor.md) when those clocks were wrong. It also accepted any save that a
 paused job called after it resumed.
 
-**Rule.** A process takes a baseline once for each dataset: by loading `latest`, by a save, or from a listing that answers within 1 s
+## The first rule: a timed listing
+
+**Rule.** A process took a baseline once for each dataset: by loading `latest`, by a save, or from a listing that answers within 1 s
 of `CLOCK_BOOTTIME` while its first call blocks. A save may replace the versions that the process had listed or
 loaded at the call, its own, and later versions with the same `.metadata`.
 
@@ -46,16 +48,34 @@ the manager's attempt while that has no visible version, and a save refuses one 
 transaction of its join. Refusing every writer beside an attempt was rejected: an attempt outlasts its job, so no writer could succeed a manager. A load of `latest` lists nothing, so a job
 that follows such an attempt needs `allow_replacement`. A request in each rank's load would avoid that, at the cost of one catalog read for each rank.
 
-**No fix.** A successor that commits within that second is concurrent with the call. A process that is paused before its first call
-sends the same requests as one that starts after the successor.
+## The current rule: no save lists
 
-**Tests.** In test_checkpoints.py, `test_save_whose_first_request_is_delayed_conflicts` holds the first listing until a second process has
-saved. `test_outdated_job_does_not_replace_its_successors_checkpoint` covers each kind of baseline, and
-`test_first_save_with_a_late_listing_has_a_remedy` both remedies.
+Model-run tests broke the timed listing in [three ways](../bugs/later-listing-makes-successor-known.md), and the timer refused correct saves on a loaded machine.
 
-## Which checkpoints a process knows
+**Rule.** A job's baseline is what it saw at its start or first load, which may be nothing. Afterwards it grows only by the job's own saves, by the checkpoints that it loads, and by `allow_replacement`.
 
-The coordinator's process knows the checkpoints that it has saved with `CheckpointWriter` or loaded with `CheckpointReader`,
-and those that existed at its first save or load of the dataset. A manager's job counts as a checkpoint from its start. Saves and loads by URL do not count, and a forked child does not know its siblings' saves.
+| Way to save | Baseline |
+|---|---|
+| `CheckpointWriter` | The process's first load, by `CheckpointReader`, URL or `load_checkpoint`. Rank 0 lists before it opens a path. A version that was already opened as `latest` is the baseline itself. Without a load it is empty |
+| `CheckpointManager` | A listing at its creation, or at the call of `restore(version=)`. A plain `restore` needs none, since it joins first and loads the newest state |
+| Lightning by URL | The `*.ckpt` files of the directory at the process's first load or save there |
+| `dcp.save` by URL | None is needed, since it never replaces a shard |
 
-That first call lists the versions for up to 1 s, unless it loads `latest`. A later answer does not count, because it may include a successor's checkpoint.
+| Option for a writer's job that loads nothing | Result |
+|---|---|
+| List at the first save, or when the writer is created | Rejected. Loops create a writer for each save, so both follow the pause |
+| Compare publication times with the process's start | Rejected. It depends on clocks again |
+| List at the import of `tidepool.torch` | Rejected. Neither the dataset nor the configuration is known |
+| **Its baseline is empty** | Chosen. A rerun into a used dataset needs `allow_replacement`, which the manual already required |
+
+A load's listing reads nothing from the source, so an evaluator does not depend on a checkpoint that it never loads. A save compares an unknown version's `.metadata` with that of the newest known version instead.
+
+Lightning's first save does list, because `trainer.save_checkpoint(URL)` overwrites a file on every file system, and has no `allow_replacement`. By default `ModelCheckpoint` gives a new job's files
+other names, so the exposed case is a resumed job, which has loaded.
+
+**What remains.**
+
+- A job that pauses before its first request sends the same requests as one that starts after the successor.
+- A manager checks before and after its join. A successor that begins between the first check and the join is ended and loses its snapshots, but no version. An exact check needs the expected attempt in the join request.
+- A manager is refused if its predecessor publishes after its baseline, since a listing does not say which attempt published a version.
+- The [guard against another format](../bugs/save-replaces-concurrent-checkpoint-of-other-format.md) is not atomic after a concurrent log write.

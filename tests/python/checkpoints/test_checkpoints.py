@@ -372,6 +372,26 @@ def test_save_conflicts_with_a_concurrent_checkpoint_of_another_format(
     assert client.list_versions(dataset)[-1].draft == "successor"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the commit ignores is_checkpoint")
+def test_first_save_after_a_log_write_keeps_a_checkpoint_that_precedes_its_commit(
+    client, dataset, file_system, monkeypatch
+):
+    commit = tidepool.Draft.commit
+
+    def commit_after_successor(*arguments):
+        monkeypatch.setattr(tidepool.Draft, "commit", commit)
+        publish_weights(client, dataset, draft="successor", is_checkpoint=True)
+        return commit(*arguments)
+
+    def write_log():
+        file_system.pipe(f"{dataset}/log", b"saving")
+        monkeypatch.setattr(tidepool.Draft, "commit", commit_after_successor)
+
+    with contextlib.suppress(dcp.CheckpointException):
+        save_step(dataset, 1, planner=BlockingSavePlanner(write_log))
+    assert client.list_versions(dataset)[-1].draft == "successor"
+
+
 def test_log_write_does_not_fail_the_first_save(client, dataset, file_system):
     file_system.pipe(f"{dataset}/log", b"started")
     planner = BlockingSavePlanner(lambda: file_system.pipe(f"{dataset}/log", b"saving"))
