@@ -24,9 +24,9 @@ from torch.distributed.checkpoint.metadata import (
     TensorStorageMetadata,
 )
 
+from tidepool._checkpoint_baseline import METADATA_KEY
 from tidepool.client import ConfigPath, connect
 from tidepool.errors import AlreadyExistsError, InvalidArgumentError, NotFoundError, TidepoolError
-from tidepool._checkpoint_baseline import METADATA_KEY
 from tidepool.torch._checkpoint.format import create_item_range
 from tidepool.torch._checkpoint.items import ITEM_ALIGNMENT, serialize_item
 from tidepool.torch._manager.boxes import Box, create_whole_box
