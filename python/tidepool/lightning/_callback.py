@@ -150,7 +150,7 @@ class ResumeHooks(TrainerCallback):
         for index, (sampler, state) in enumerate(zip(self._samplers, states, strict=True)):
             if sampler not in previous_samplers:  # Lightning or a tuner has reloaded it.
                 is_state_unexpected = not self._continues_states.get(index, True)
-                if self._is_reload_pending and is_state_unexpected and sampler.get_state() == state:
+                if self._is_reload_pending and is_state_unexpected and sampler.has_state(state):
                     # The program has loaded the checkpoint's state only because of the resume.
                     sampler.move_cursor(sampler.get_cursor())
                 self._begin_epoch(trainer, index, state, continues_pass=has_begun)
@@ -439,7 +439,7 @@ class ResumeHooks(TrainerCallback):
                     and self._continues_states.get(self._samplers.index(sampler))
                     and sampler.has_loaded_state()
                     and not restore.is_loaded_by_lightning
-                    and sampler.get_state() == own_state
+                    and sampler.has_state(own_state)
                 )
                 if is_reloaded and (has_program_state or not sampler.has_order_of(own_state)):
                     replaced_states[self._samplers.index(sampler)] = own_state

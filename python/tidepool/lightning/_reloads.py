@@ -95,7 +95,7 @@ def _is_start_known(restore: Restore, index: int, sampler: TrainerSampler) -> bo
     if not point.reused_objects:  # No reload has shown yet what a new loader inherits.
         return not offset and sampler.is_epoch_start(state, epoch)
     if sampler.has_loaded_state() and not restore.is_loaded_by_lightning:
-        return sampler.get_state() == state
+        return sampler.has_state(state)
     return sampler.is_epoch_start(state, epoch + offset)
 
 

@@ -15,6 +15,7 @@ from tidepool.lightning._trainers import (
     is_training_pass_starting,
     is_tuning,
 )
+from tidepool.loading._order import contains_state
 from tidepool.loading._mixture_order import MixtureOrder
 from tidepool.loading._order import Order
 from tidepool.loading._progress import Progress, training_positions
@@ -273,6 +274,13 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
     def get_state(self) -> dict[str, Any]:
         return self._sampler.get_progress().order.create_state(self.get_cursor())
 
+    def has_state(self, state: Mapping[str, Any] | None) -> bool:
+        """Return whether `state` equals that of `get_state`, also if an earlier release saved it."""
+        own_state = self.get_state()
+        return (
+            state is not None and len(state) == len(own_state) and contains_state(state, own_state)
+        )
+
     def get_declaration(self) -> dict[str, Any] | None:
         """Return how `load_state_dict` and `set_epoch` define the next pass, if they do."""
         progress = self._sampler.get_progress()
@@ -331,7 +339,7 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
             order, cursor = self._sampler.get_progress().order.parse_state(state)
         except InvalidArgumentError:
             return False
-        return order.create_state(cursor).items() <= state.items()
+        return contains_state(state, order.create_state(cursor))
 
     def is_epoch_start(self, state: Mapping[str, Any], epoch: int) -> bool:
         """Return whether a pass from `state` starts with the first batch of `epoch`."""

@@ -2,6 +2,7 @@
 
 import dataclasses
 import itertools
+import json
 import re
 from collections.abc import Mapping
 from typing import Any, NamedTuple, Protocol, Self
@@ -51,6 +52,24 @@ def convert_seed(seed: int) -> int:
 def is_equal_setting(saved: object, current: object) -> bool:
     """An order depends on the text of its seed, so 1.0 is another seed than 1."""
     return saved == current and isinstance(saved, float) == isinstance(current, float)
+
+
+def contains_state(saved: Mapping[str, Any], current: Mapping[str, Any]) -> bool:
+    """Return whether `saved` has each item of `current`, with a fingerprint in either form."""
+    return all(
+        name in saved and _is_equal_item(name, saved[name], value)
+        for name, value in current.items()
+    )
+
+
+def _is_equal_item(name: str, saved: Any, current: Any) -> bool:
+    if isinstance(saved, dict) and isinstance(current, dict):
+        return list(saved) == list(current) and contains_state(saved, current)
+    if saved == current:
+        return True
+    if name == "mixture":
+        return contains_state(json.loads(saved), json.loads(current))
+    return name == "fingerprint" and is_equivalent_fingerprint(saved, current)
 
 
 class Order(Protocol):

@@ -1,5 +1,7 @@
-"""States that commit 3cccc37 saved continue with the batches that it read after them."""
+"""States that earlier releases saved continue with the batches that those read after them."""
 
+import contextlib
+import copy
 import itertools
 import json
 from pathlib import Path
@@ -14,7 +16,7 @@ from tests.python.frameworks.test_dataset_frameworks import (
     create_trainer,
     take_batches,
 )
-from tidepool.torch import DataLoader, ShardDataset, TokenWindowDataset
+from tidepool.torch import DataLoader, MixtureDataset, ShardDataset, TokenWindowDataset
 
 DIRECTORY = Path(__file__).with_name("loader_states")
 CASES = json.loads((DIRECTORY / "states.json").read_text())
@@ -76,3 +78,58 @@ def test_lightning_checkpoint_resumes_with_a_larger_batch(version, tmp_path):
     create_trainer(tmp_path).fit(model, loader, ckpt_path=DIRECTORY / "lightning.ckpt")
     expected = list(itertools.chain(*CASES["lightning"]["batches"]))
     assert list(itertools.chain(*model.batches)) == expected
+
+
+def create_large_mixture(version):
+    return MixtureDataset({"web": TokenWindowDataset(version, 1, seed=7)}, {"web": 1}, seed=2)
+
+
+@pytest.fixture
+def large_version(publish_objects):
+    """Up to ceeaef75, its fingerprint had the form that smaller datasets still have."""
+    return publish_objects({f"{index:04}.bin": np.uint16([index]) for index in range(1025)})
+
+
+@contextlib.contextmanager
+def use_released_fingerprints():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("tidepool.loading._selection._MAX_LISTED_OBJECT_COUNT", 10**6)
+        yield
+
+
+def test_state_of_a_large_dataset_resumes_a_prepared_loader(large_version):
+    def create_loader():
+        loader = DataLoader(TokenWindowDataset(large_version, 1, seed=7), 4)
+        return prepare_data_loader(loader, None, 1, 0, use_stateful_dataloader=True)
+
+    with use_released_fingerprints():
+        loader = create_loader()
+        batches = iter(loader)
+        take_batches(batches, 2)
+        state = copy.deepcopy(loader.state_dict())
+        expected = take_batches(batches, 3)
+    assert "content=" in str(state)
+
+    loader = create_loader()
+    loader.load_state_dict(state)
+    assert take_batches(iter(loader), 3) == expected
+
+
+def test_lightning_reloads_a_large_mixture_of_a_released_checkpoint(large_version, tmp_path):
+    class ReloadingModel(RecordingModel):
+        def train_dataloader(self):
+            return DataLoader(create_large_mixture(large_version), 256)
+
+    def fit(max_epochs, ckpt_path=None):
+        trainer = create_trainer(
+            tmp_path, max_epochs=max_epochs, reload_dataloaders_every_n_epochs=1
+        )
+        trainer.fit(model := ReloadingModel(), ckpt_path=ckpt_path)
+        return trainer, model.batches
+
+    with use_released_fingerprints():
+        _, expected = fit(2)
+        trainer, first_batches = fit(1)
+        trainer.save_checkpoint(tmp_path / "epoch.ckpt")
+
+    assert first_batches + fit(2, tmp_path / "epoch.ckpt")[1] == expected
