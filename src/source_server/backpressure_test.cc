@@ -135,8 +135,8 @@ TEST_F(BackpressureTest, TenfoldOverloadDelaysReadsAndRefusesPublishes) {
 TEST_F(BackpressureTest, DataReadsDelayNoControlRequest) {
   for (int job_id = 1; job_id <= 8; ++job_id) StartClosedLoop(AddReader(job_id), 4);
   for (const SourceLimits& limits :
-       {SourceLimits{.read_rate = kReadSize / 10, .max_pending_requests = 4},
-        SourceLimits{.shared_rate = kReadSize / 10, .max_pending_requests = 4}}) {
+       {SourceLimits{.read_rate = 0.1 * kReadSize, .max_pending_requests = 4},
+        SourceLimits{.shared_rate = 0.1 * kReadSize, .max_pending_requests = 4}}) {
     limiter().SetLimits(limits);
     simulator_.RunFor(15s);
     for (const std::string prefix : {"control/roster/", "control/endpoints/0/", "control/index/"}) {

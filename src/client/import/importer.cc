@@ -133,6 +133,13 @@ class Importer {
   struct SubmittedEntries {
     std::string highest_key;
     uint64_t count = 0;
+
+    // Also removes from `page` a subdirectory that has ended the previous page.
+    void AddPage(std::vector<SourceObject>& page) {
+      if (!page.empty() && page.front().key == highest_key) page.erase(page.begin());
+      if (!page.empty()) highest_key = std::max(highest_key, page.back().key);
+      count += page.size();
+    }
   };
 
   static std::string GetDirectory(const SourceListing& listing) {
@@ -223,13 +230,21 @@ class Importer {
                      listing.store + "/" + listing.prefix);
   }
 
+  static bool IsSubdirectory(const SourceListing& listing, const SourceObject& entry) {
+    return listing.is_shallow && entry.key.ends_with('/') && entry.key != listing.prefix;
+  }
+
   // Submits the entries after `submitted`, and advances it. Returns the listing's page count.
   Task<Result<size_t>> SubmitLaterObjects(TaskPool& pool, SourceListing listing,
                                           const std::string& max_key, SubmittedEntries& submitted) {
-    const auto is_subdirectory = [&](const SourceObject& entry) {
-      return listing.is_shallow && entry.key.ends_with('/') && entry.key != listing.prefix;
-    };
     const SubmittedEntries previous = submitted;
+    const auto is_marker = [&](const SourceObject& entry) {
+      return IsDirectoryMarker(entry) && !IsSubdirectory(listing, entry);
+    };
+    const auto is_submitted = [&](const SourceObject& entry) {
+      return entry.key <= previous.highest_key;
+    };
+    const auto is_after_end = [&](const SourceObject& entry) { return entry.key > max_key; };
     uint64_t skipped_count = 0;
     size_t page_count = 0;
     for (; !listing.is_finished; ++page_count) {
@@ -241,32 +256,31 @@ class Importer {
                             "omit that option",
                             listing.store);
       }
-      std::erase_if(*page, [&](const SourceObject& entry) {
-        return IsDirectoryMarker(entry) && !is_subdirectory(entry);
-      });
-      skipped_count += std::erase_if(
-          *page, [&](const SourceObject& entry) { return entry.key <= previous.highest_key; });
+      std::erase_if(*page, is_marker);
+      skipped_count += std::erase_if(*page, is_submitted);
       // In another order, a listing that ends early also omits keys below its highest one.
       if (listing.cursor.is_unordered && skipped_count > previous.count)
         co_return MakeGrowingListingError(listing);
-      // A subdirectory can end one page and begin the next.
-      if (!page->empty() && page->front().key == submitted.highest_key) page->erase(page->begin());
-      if (!page->empty()) submitted.highest_key = std::max(submitted.highest_key, page->back().key);
-      submitted.count += page->size();
-      const auto is_after_end = [&](const SourceObject& entry) { return entry.key > max_key; };
+      submitted.AddPage(*page);
       if (!max_key.empty() && std::erase_if(*page, is_after_end) > 0) listing.is_finished = true;
-      for (const SourceObject& entry : *page) {
-        if (!is_subdirectory(entry)) CountObject(entry.key, entry.size);
-      }
-      for (const SourceObject& entry : *page) {
-        Task<Status> submit = is_subdirectory(entry)
-                                  ? SubmitSubdirectory(pool, listing.store, entry.key)
-                                  : SubmitObject(pool, listing, entry);
-        if (const Status status = co_await submit; !status)
-          co_return std::unexpected(status.error());
-      }
+      if (const Status status = co_await SubmitPage(pool, listing, *page); !status)
+        co_return std::unexpected(status.error());
     }
     co_return page_count;
+  }
+
+  Task<Status> SubmitPage(TaskPool& pool, const SourceListing& listing,
+                          const std::vector<SourceObject>& page) {
+    for (const SourceObject& entry : page) {
+      if (!IsSubdirectory(listing, entry)) CountObject(entry.key, entry.size);
+    }
+    for (const SourceObject& entry : page) {
+      Task<Status> submit = IsSubdirectory(listing, entry)
+                                ? SubmitSubdirectory(pool, listing.store, entry.key)
+                                : SubmitObject(pool, listing, entry);
+      if (Status status = co_await submit; !status) co_return status;
+    }
+    co_return {};
   }
 
   Task<Status> SubmitSubdirectory(TaskPool& pool, std::string store, std::string prefix) {
