@@ -34,7 +34,11 @@ from tidepool.torch._manager.index import HEADER_KEY, Header
 from tidepool.torch._manager.loading import LoadOptions, create_chunk_finder
 from tidepool.torch._manager.local_chunks import LocalChunk, wait_for_streams
 from tidepool.torch._manager.planning import align_size
-from tidepool.torch._manager.restoring import load_version, restore_newest
+from tidepool.torch._manager.restoring import (
+    load_version,
+    refuse_partial_checkpoint,
+    restore_newest,
+)
 from tidepool.torch._manager.saving import SavePlanner
 from tidepool.torch._manager.staging import PinnedMappings, RankObjects, pickle_values
 from tidepool.torch._manager.state_tree import StateTree
@@ -42,6 +46,7 @@ from tidepool.torch._manager.worker import Worker
 from tidepool.torch.checkpoint_writer import parse_dataset_name
 
 _MIN_TIMEOUT_SECONDS = 0.001
+_UPLOAD_POLL_SECONDS = 0.2
 # The first step of Adam adds two moments and a counter for each parameter. A save also uses a
 # reservation of up to twice its size, as with SGD's one momentum.
 _NEW_OPTIMIZER_FACTOR = 3.1
@@ -63,6 +68,10 @@ class _StagedObjects(NamedTuple):
 
 def _is_due(step: int, previous_step: int, interval: int) -> bool:
     return step // interval > previous_step // interval
+
+
+def _format_save_name(step: int) -> str:
+    return f"step-{step}"
 
 
 def _close_job(job: SnapshotJob, pinned_mappings: PinnedMappings, process_id: int) -> None:
@@ -112,6 +121,7 @@ class CheckpointManager:
         self._communicator = Communicator(process_group)
         self._pending_retain_count = retain_count if self._communicator.rank == 0 else None
         self._is_retention_extended = False
+        self._retention_version = 0  # After which a save has last tried to apply that count.
         self._finder = create_chunk_finder(self._communicator, rank_state)
         self._planner = SavePlanner(self._communicator)
         self._pinned_mappings = PinnedMappings()
@@ -194,8 +204,12 @@ class CheckpointManager:
         """
         saved_step, header = self._worker.run_call(lambda: (self._saved_step, self._restored[1]))
         is_saved = saved_step == step and not self._has_publish_failed
+        is_restored = saved_step is None and header is not None and header.step == step
         with self._communicator.share_errors():
-            if saved_step is None and header and header.step == step:
+            if is_restored and not self._restored[0] and self._communicator.rank == 0:
+                self._wait_for_earlier_upload(step)
+        with self._communicator.share_errors():
+            if is_restored:
                 is_saved = bool(self._find_restored_version())
         if self._communicator.count_ranks(not is_saved):
             self.save(step, state, durable=True)
@@ -235,6 +249,9 @@ class CheckpointManager:
         options = LoadOptions(strict, source_rank)
         restored: tuple[int, Header | None] | None
         if version is None:
+            with self._communicator.share_errors():
+                if self._communicator.rank == 0:
+                    refuse_partial_checkpoint(self._client, self.dataset)
             job = self._join_job()
             restored = restore_newest(job, self._communicator, self._finder, state, options)
         else:
@@ -314,6 +331,15 @@ class CheckpointManager:
             if latest.read(HEADER_KEY) == header.encode():
                 return latest.number
         return 0
+
+    def _wait_for_earlier_upload(self, step: int) -> None:
+        """The nodes continue a killed job's durable save if its successor restores that snapshot."""
+        with contextlib.suppress(NotFoundError):
+            while any(
+                draft.name == _format_save_name(step) and draft.is_checkpoint and not draft.has_base
+                for draft in self._client.list_drafts(self.dataset)
+            ):
+                time.sleep(_UPLOAD_POLL_SECONDS)
 
     def _take_baseline(self) -> None:
         if self._communicator.rank == 0:
@@ -423,7 +449,7 @@ class CheckpointManager:
             self._job.begin_save,
             self._save_number,
             sizes,
-            name=f"step-{step}",
+            name=_format_save_name(step),
             is_durable=is_durable,
         )
         previous_error = None
@@ -445,8 +471,12 @@ class CheckpointManager:
             save.submit()
         if previous_error:
             raise previous_error
-        if is_durable and self._job.get_status().durable_version:
-            with contextlib.suppress(RetryableError):  # A later call repeats it.
+        if self._pending_retain_count is None:
+            return
+        # One attempt for each version, since it delays the save while the source is down.
+        if (number := self._job.get_status().durable_version) > self._retention_version:
+            self._retention_version = number
+            with contextlib.suppress(RetryableError):
                 self._apply_retention()
 
     def _allocate(self, sizes: list[tuple[str, int]]) -> tuple[memoryview, list[int]]:

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 import torch.distributed.checkpoint as dcp
 from accelerate.data_loader import prepare_data_loader
+from lightning.pytorch.callbacks import ModelCheckpoint
 
 from tests.python.frameworks.test_dataset_frameworks import (
     RecordingModel,
@@ -81,7 +82,11 @@ def test_lightning_checkpoint_resumes_with_a_larger_batch(version, tmp_path):
 
 
 def create_large_mixture(version):
-    return MixtureDataset({"web": TokenWindowDataset(version, 1, seed=7)}, {"web": 1}, seed=2)
+    prefixes = {"web": "", "code": "00"}
+    datasets = {
+        name: TokenWindowDataset(version, 1, prefix=each) for name, each in prefixes.items()
+    }
+    return MixtureDataset(datasets, {"web": 1, "code": 1}, seed=2)
 
 
 @pytest.fixture
@@ -120,16 +125,13 @@ def test_lightning_reloads_a_large_mixture_of_a_released_checkpoint(large_versio
         def train_dataloader(self):
             return DataLoader(create_large_mixture(large_version), 256)
 
-    def fit(max_epochs, ckpt_path=None):
-        trainer = create_trainer(
-            tmp_path, max_epochs=max_epochs, reload_dataloaders_every_n_epochs=1
-        )
-        trainer.fit(model := ReloadingModel(), ckpt_path=ckpt_path)
-        return trainer, model.batches
+    def fit(ckpt_path=None):
+        callbacks = [ModelCheckpoint(tmp_path, "{epoch}", save_top_k=-1)]
+        options = {"max_epochs": 2, "reload_dataloaders_every_n_epochs": 1, "callbacks": callbacks}
+        create_trainer(tmp_path, **options).fit(model := ReloadingModel(), ckpt_path=ckpt_path)
+        return model.batches
 
     with use_released_fingerprints():
-        _, expected = fit(2)
-        trainer, first_batches = fit(1)
-        trainer.save_checkpoint(tmp_path / "epoch.ckpt")
+        batches = fit()
 
-    assert first_batches + fit(2, tmp_path / "epoch.ckpt")[1] == expected
+    assert fit(tmp_path / "epoch=0.ckpt") == batches[len(batches) // 2 :]

@@ -11,7 +11,7 @@ import torch
 import torch.distributed as dist
 from torch.distributed.tensor import DTensor
 
-from tidepool.errors import InvalidArgumentError
+from tidepool.errors import InvalidArgumentError, MalformedDataError
 from tidepool.torch._manager.communicator import Communicator
 from tidepool.torch._manager.host_memory import pause_garbage_collection, view_bytes
 from tidepool.torch._manager.index import (
@@ -38,10 +38,11 @@ class LoadOptions:
 
 @dataclasses.dataclass
 class LoadProgress:
-    """Equal on all ranks. After an error, it says where that occurred."""
+    """After an error, it says where that occurred. Its flags are equal on all ranks."""
 
     is_reading: bool = True  # Rather than running the program's methods.
     has_changed_state: bool = False
+    changed_paths: set[ItemPath] = dataclasses.field(default_factory=set)  # On this rank.
 
 
 def _describe_item(item: Item) -> str:
@@ -82,6 +83,7 @@ class StateLoader:
         self._aliases: list[
             tuple[LocalChunk, LocalChunk]
         ] = []  # The second has a temporary tensor.
+        self.tensor_paths: set[ItemPath] = set()  # Of the tensors that are filled in place.
         self.replaced_names: list[str] = []  # Leaves that become the containers of saved items.
 
     def plan_reads(self, chunks: Sequence[LocalChunk]) -> None:
@@ -111,6 +113,15 @@ class StateLoader:
                     self.replaced_names.append(chunk.name)
                 elif not (is_value and self._has_only_omitted_children(chunk)):
                     self._add_chunk(chunk)
+
+    def require_loaded(self, paths: set[ItemPath]) -> None:
+        """Raise on all ranks unless the plan replaces each of `paths`, which a lost load changed."""
+        with self._communicator.share_errors():
+            if kept_paths := paths - self.tensor_paths - self._values.keys():
+                raise MalformedDataError(
+                    f"a lost checkpoint has overwritten {min(map(format_name, kept_paths))!r}, and "
+                    "the previous one does not replace it: restart the job to load that one"
+                )
 
     def read_items(self) -> list[Leaf]:
         """Fill the tensors, and return the values and new tensors that the state must get."""
@@ -234,6 +245,7 @@ class StateLoader:
             if (first := self._chunks_by_memory.setdefault(memory, chunk)) is not chunk:
                 target = torch.empty(target.shape, dtype=target.dtype, device=target.device)
                 self._aliases.append((first, chunk._replace(value=target)))
+        self.tensor_paths.add(item.path)
         self._reader.add_tensor(name, source_rank, target, item.get_chunk(self._communicator.rank))
 
     def _add_absent_item(self, name: str, request_count: int) -> list[str]:
@@ -349,8 +361,12 @@ def load_state(
         chunks = finder.find_chunks(tree)
     loader = StateLoader(communicator, finder, checkpoint, tree, options)
     loader.plan_reads(chunks)
+    if progress.has_changed_state:
+        loader.require_loaded(progress.changed_paths)
     progress.is_reading = progress.has_changed_state = True
+    progress.changed_paths |= loader.tensor_paths
     values = loader.read_items()
+    progress.changed_paths.update(path for path, _ in values)
     progress.is_reading = False
     with communicator.share_errors():
         tree.apply_values(values, loader.replaced_names)

@@ -7,15 +7,19 @@ from typing import Any
 from tidepool.client import Client
 from tidepool.errors import (
     ChecksumMismatchError,
+    ConflictError,
     InvalidArgumentError,
     MalformedDataError,
+    NotFoundError,
     OutOfRangeError,
     PermissionDeniedError,
+    RetryableError,
     TidepoolError,
 )
+from tidepool.records import VersionInfo
 from tidepool.snapshots import SavedState, SnapshotJob
 from tidepool.torch._manager.communicator import Communicator
-from tidepool.torch._manager.index import Header
+from tidepool.torch._manager.index import HEADER_KEY, Header
 from tidepool.torch._manager.loading import LoadOptions, LoadProgress, load_state
 from tidepool.torch._manager.local_chunks import ChunkFinder
 from tidepool.version import Version
@@ -43,6 +47,32 @@ def _is_loss(error: Exception, saved: SavedState) -> bool:
         return isinstance(error, ChecksumMismatchError | MalformedDataError | OutOfRangeError)
     is_refusal = isinstance(error, InvalidArgumentError | PermissionDeniedError)
     return isinstance(error, TidepoolError) and not is_refusal
+
+
+def refuse_partial_checkpoint(client: Client, dataset: str) -> None:
+    """Raise if `latest` has a checkpoint that no complete version has, which a restore would omit.
+
+    The job would then start from an older state, and its retention would delete that checkpoint.
+    """
+
+    def get_header_checksum(info: VersionInfo | None) -> int | None:
+        if info is None:
+            return None
+        with client.open(info.path) as version:
+            return version.stat(HEADER_KEY).checksum if HEADER_KEY in version else None
+
+    # A snapshot can be restored during a source's outage.
+    with contextlib.suppress(NotFoundError, RetryableError):
+        versions = client.list_versions(dataset)
+        if not (versions and versions[-1].is_partial):
+            return
+        complete = next((info for info in reversed(versions) if not info.is_partial), None)
+        if get_header_checksum(versions[-1]) not in (None, get_header_checksum(complete)):
+            raise ConflictError(
+                f"{versions[-1].path} has a checkpoint that was copied file by file, and may be "
+                f"unfinished: run `tidepool mark-complete {dataset}` to resume from it, or restore "
+                "an earlier one with version="
+            )
 
 
 def restore_newest(
