@@ -15,9 +15,8 @@ from tidepool.lightning._trainers import (
     is_training_pass_starting,
     is_tuning,
 )
-from tidepool.loading._order import contains_state
 from tidepool.loading._mixture_order import MixtureOrder
-from tidepool.loading._order import Order
+from tidepool.loading._order import Order, contains_state
 from tidepool.loading._progress import Progress, training_positions
 from tidepool.loading._sampler import Pass, Sampler
 from tidepool.loading._schedule import Cursor
@@ -275,7 +274,7 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         return self._sampler.get_progress().order.create_state(self.get_cursor())
 
     def has_state(self, state: Mapping[str, Any] | None) -> bool:
-        """Return whether `state` equals that of `get_state`, also if an earlier release saved it."""
+        """Return whether `state` equals `get_state()`, also if an earlier release saved it."""
         own_state = self.get_state()
         return (
             state is not None and len(state) == len(own_state) and contains_state(state, own_state)

@@ -133,6 +133,7 @@ class CheckpointManager:
         self._saved_step: int | None = None
         self._is_prepared = False  # The plan and the staging memory are those of a trained state.
         self._has_publish_failed = False  # The next `publish_step` then repeats the save.
+        self._published_save_number: int | None = None  # Of the last version that `wait` saw.
         self._restored: tuple[int, Header | None] = 0, None  # The version is 0 for a snapshot.
         self._save_number = -1  # It orders the saves, and equals the step unless steps repeat.
         self._snapshot: _StagedObjects | None = None  # The latest save, unless it is durable.
@@ -186,6 +187,7 @@ class CheckpointManager:
             number = job.wait_for_version(timeout)
             if (job.get_status().durable_step or 0) < save_number:
                 raise ConflictError(f"the save of step {self._saved_step} has failed: repeat it")
+            self._published_save_number = save_number
             self._apply_retention()
         elif not (number := self._find_restored_version()):
             raise NotFoundError(
@@ -200,7 +202,7 @@ class CheckpointManager:
 
         `state` is not read if the latest save, or a restored durable state, already has `step`.
         To publish a state that has changed since, call `save` with `durable=True`. After a
-        failure, another call repeats the save.
+        failed save, another call repeats it.
         """
         saved_step, header = self._worker.run_call(lambda: (self._saved_step, self._restored[1]))
         is_saved = saved_step == step and not self._has_publish_failed
@@ -216,7 +218,8 @@ class CheckpointManager:
         try:
             return self.wait()
         except TidepoolError:
-            self._has_publish_failed = True
+            # Only the retention or the version's description may have failed.
+            self._has_publish_failed = self._published_save_number != self._save_number
             raise
 
     def wait_for_snapshot(self, timeout: float | None = None) -> int | None:
@@ -333,7 +336,7 @@ class CheckpointManager:
         return 0
 
     def _wait_for_earlier_upload(self, step: int) -> None:
-        """The nodes continue a killed job's durable save if its successor restores that snapshot."""
+        """The nodes continue a killed job's durable save if its successor restores that state."""
         with contextlib.suppress(NotFoundError):
             while any(
                 draft.name == _format_save_name(step) and draft.is_checkpoint and not draft.has_base
@@ -395,6 +398,7 @@ class CheckpointManager:
     def _end_attempt(self) -> None:
         job, self._job, self._snapshot, self._private_memory = self._job, None, None, None
         self._saved_step, self._save_number, self._restored = None, -1, (0, None)
+        self._published_save_number = None
         try:
             with contextlib.suppress(NotFoundError):  # There was no durable save.
                 if job:

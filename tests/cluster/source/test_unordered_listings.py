@@ -1,4 +1,4 @@
-"""Imports from a store that lists directory by directory, as SeaweedFS does: en/ precedes en-GB/."""
+"""Imports from a store that lists by directory, as SeaweedFS does: en/ precedes en-GB/."""
 
 from urllib.parse import parse_qsl, urlsplit
 
@@ -20,7 +20,7 @@ def make_handler_class(first_listing_length=None):
     listing_count = 0
 
     class DirectoryOrderHandler(ForwardingHandler):
-        def do_GET(self):
+        def do_GET(self):  # noqa: N802
             nonlocal listing_count
             query = dict(parse_qsl(urlsplit(self.path).query))
             if "list-type" not in query:

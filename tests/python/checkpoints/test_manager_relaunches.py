@@ -72,6 +72,19 @@ def test_relaunch_during_the_upload_of_its_step_adds_no_version(start_cluster, m
     assert list_names(client, "model") == ["step-2"]
 
 
+def test_publish_step_does_not_repeat_a_save_whose_description_failed(client, dataset, monkeypatch):
+    def fail_open(*_):
+        raise tidepool.UnavailableError("the metadata service is down")
+
+    with CheckpointManager(dataset) as manager:
+        manager.restore(state := {"step": 1})
+        with monkeypatch.context() as patch, pytest.raises(tidepool.UnavailableError):
+            patch.setattr(tidepool.Client, "open", fail_open)
+            manager.publish_step(1, state)
+
+        assert manager.publish_step(1, state).number == 1
+
+
 def test_plain_save_applies_the_retention(client, dataset):
     with CheckpointManager(dataset, durable_every_steps=10**6, retain_count=1) as manager:
         manager.save(1, {"step": 1}, durable=True)

@@ -115,7 +115,7 @@ class StateLoader:
                     self._add_chunk(chunk)
 
     def require_loaded(self, paths: set[ItemPath]) -> None:
-        """Raise on all ranks unless the plan replaces each of `paths`, which a lost load changed."""
+        """Raise on all ranks unless the plan replaces `paths`, which a lost load has changed."""
         with self._communicator.share_errors():
             if kept_paths := paths - self.tensor_paths - self._values.keys():
                 raise MalformedDataError(
