@@ -1,20 +1,27 @@
 """The local files of `simplecache::` and `filecache::`, and the identity of their content."""
 
 import contextlib
+import functools
+import hashlib
 import io
 import os
 import secrets
 import shutil
 import time
+import tomllib
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
 from fsspec.archive import AbstractArchiveFileSystem
 
+from tidepool.client import Client
 from tidepool.files import ObjectReader
+from tidepool.version import Version
 
 ETAG_ATTRIBUTE = "user.tidepool.etag"
+# Of a numbered path's copy: the cluster and the content id with which it was compared last.
+_ORIGIN_ATTRIBUTE = "user.tidepool.origin"
 _UNUSED_COPY_LIFETIME_SECONDS = 60
 
 
@@ -31,6 +38,33 @@ def get_attribute(path_or_descriptor: Path | int, name: str) -> str | None:
     with contextlib.suppress(OSError):
         return os.getxattr(path_or_descriptor, name).decode()
     return None
+
+
+@functools.lru_cache(maxsize=16)
+def _hash_cluster_addresses(client: Client) -> str:
+    """Identify the cluster without a request."""
+    settings = tomllib.loads(client.config_path.read_text(encoding="utf-8-sig"))
+    return hashlib.sha256(repr(settings.get("metadata")).encode()).hexdigest()[:16]
+
+
+def store_origin(path_or_descriptor: Path | int, version: Version) -> None:
+    origin = f"{_hash_cluster_addresses(version.client)} {version.content_id}"
+    if get_attribute(path_or_descriptor, _ORIGIN_ATTRIBUTE) != origin:
+        with contextlib.suppress(OSError):
+            os.setxattr(path_or_descriptor, _ORIGIN_ATTRIBUTE, origin.encode())
+
+
+def has_origin(path_or_descriptor: Path | int, client: Client, content_id: str | None) -> bool:
+    """Return whether a copy is of a version with `content_id`, or without one, of this cluster."""
+    origin = get_attribute(path_or_descriptor, _ORIGIN_ATTRIBUTE)
+    if origin is None:
+        return False
+    cluster, _, stored_id = origin.partition(" ")
+    return (
+        cluster == _hash_cluster_addresses(client)
+        if content_id is None
+        else stored_id == content_id
+    )
 
 
 def download_copy(

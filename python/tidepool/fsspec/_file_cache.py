@@ -22,7 +22,6 @@ from fsspec.core import OpenFile
 from fsspec.implementations.cache_mapper import HashCacheMapper
 from fsspec.implementations.cache_metadata import CacheMetadata
 from fsspec.implementations.cached import CachingFileSystem, WholeFileCacheFileSystem
-from fsspec.implementations.dirfs import DirFileSystem
 
 from tidepool.errors import InvalidArgumentError
 from tidepool.fsspec._cache_copies import (
@@ -32,9 +31,16 @@ from tidepool.fsspec._cache_copies import (
     find_archive_etag,
     generate_temporary_name,
     get_attribute,
+    has_origin,
     remove_unused_copies,
+    store_origin,
 )
-from tidepool.fsspec._layers import create_name_conflict_error, is_above_tidepool, list_layers
+from tidepool.fsspec._layers import (
+    create_name_conflict_error,
+    find_target_path,
+    is_above_tidepool,
+    list_layers,
+)
 from tidepool.fsspec._reader import ReadOnlyFileSystem
 from tidepool.fsspec._simple_cache import _create_link, refuse_indirect_cache
 
@@ -69,11 +75,7 @@ class _Source(NamedTuple):
 
 
 def _find_source(cache: Any, path: str) -> _Source:
-    *layers, target = list_layers(cache)
-    for layer in layers:
-        if isinstance(layer, DirFileSystem):
-            path = layer._join(path)
-    return _Source(target, target._strip_protocol(path))
+    return _Source(*find_target_path(cache, path))
 
 
 def _get_archive_path(archive: Any) -> str:
@@ -121,11 +123,23 @@ class _CopyReader:
         if source.is_object and self._cache.check_files:
             with contextlib.suppress(FileNotFoundError):
                 source.file_system.ukey(source.path)  # Moves the view.
-        elif source.is_numbered and (file := self._open_entry(source.path, etag=None)):
-            source.file_system._record_cached_read(source.path, file._tidepool_etag)
+        elif source.is_numbered:
+            file = self._open_numbered_copy(source)
         while file is None:
-            file = self._open_current_copy(path, source)
+            if (file := self._open_current_copy(path, source)) and source.is_numbered:
+                store_origin(file.fileno(), source.file_system._resolve_path(source.path)[1])
         file.original = path  # An archive infers its compression from this name.
+        return file
+
+    def _open_numbered_copy(self, source: _Source) -> Any:
+        """Return a hit that needs no version, or None. Clusters have the same version numbers."""
+        if (file := self._open_entry(source.path, etag=None)) is None:
+            return None
+        content_id = source.file_system._get_version_status(source.path).content_id
+        if not has_origin(file.fileno(), source.file_system.client, content_id):
+            file.close()
+            return None
+        source.file_system._record_cached_read(source.path, file._tidepool_etag)
         return file
 
     def _open_entry(self, key: str, etag: str | None, *, needs_attribute: bool = False) -> Any:

@@ -32,10 +32,12 @@ from tidepool.fsspec._cache_copies import (
     find_archive_etag,
     generate_temporary_name,
     get_attribute,
+    has_origin,
     remove_unused_copies,
+    store_origin,
 )
-from tidepool.fsspec._layers import create_name_conflict_error, list_layers
-from tidepool.fsspec._reader import ReadOnlyFileSystem
+from tidepool.fsspec._layers import create_name_conflict_error, find_target_path, list_layers
+from tidepool.fsspec._reader import DeletedVersionError, ReadOnlyFileSystem
 
 _PATH_ATTRIBUTE = "user.tidepool.path"  # Of a copy that a numbered path has read by its plain name.
 
@@ -142,21 +144,27 @@ def _create_numbered_copy(cache: Any, path: str, name: str, *, is_hashed: bool) 
     """Download a missing copy, which a layer with `compression` would write in place."""
     candidates = [Path(directory, name) for directory in cache.storage]
     local_path = next(filter(Path.exists, candidates), candidates[-1])
-    is_hit = local_path.exists() and is_hashed  # Other names may omit the version.
     try:
-        cache.fs._resolve_read(path)
+        version, key = cache.fs._resolve_read(path)
+        version.stat(key)
     except NotFoundError:
-        if not (is_hit or get_attribute(local_path, _PATH_ATTRIBUTE) == path):
-            return None
+        return None
+    except DeletedVersionError:
+        # Other names may omit the version.
+        has_path = is_hashed or get_attribute(local_path, _PATH_ATTRIBUTE) == path
+        if not (has_path and has_origin(local_path, cache.fs.client, None)):
+            raise
         cache.fs._record_deleted_read(path)  # A copy outlives its version.
         return name
-    if is_hit:
-        return name
-    if not cache.fs.isfile(path):
-        return None
     if not _has_etag(local_path, etag := cache.fs.info(path)["ETag"]):
+        if is_hashed and local_path.exists():  # It may be another cluster's, and in use.
+            name = f"{name}.contents/" + etag.strip('"')
+            if not (local_path := Path(cache.storage[-1], name)).exists():
+                download_copy(cache, path, local_path, etag)
+            return name
         _create_or_compare_copy(cache, path, local_path, etag)
     add_attribute(local_path, _PATH_ATTRIBUTE, path)
+    store_origin(local_path, version)
     return name
 
 
@@ -196,6 +204,16 @@ def _create_chain_copy(cache: Any, path: str, name: str) -> None:
         download_copy(cache, path, candidates[-1], name, lambda: name)
 
 
+def _identify_chain_content(cache: Any, path: str) -> str:
+    """Return what distinguishes the content from that of the same URL in another cluster."""
+    target, target_path = find_target_path(cache, path)
+    if not isinstance(target, ReadOnlyFileSystem):
+        return find_archive_etag(target) or ""
+    with contextlib.suppress(NotFoundError):
+        return str(target.info(target_path).get("ETag"))
+    return "absent"
+
+
 class _ChainMapper(AbstractCacheMapper):
     """For a layer above another one, whose paths name neither the dataset nor the version."""
 
@@ -205,7 +223,10 @@ class _ChainMapper(AbstractCacheMapper):
     def __call__(self, path: str) -> str:
         name = str(HashCacheMapper()(self._target_options + path))
         if (frame := sys._getframe(1)).f_code.co_name == "_check_file":
-            _create_chain_copy(frame.f_locals["self"], path, name)
+            cache = frame.f_locals["self"]
+            if content_id := _identify_chain_content(cache, path):
+                name = str(HashCacheMapper()(name + content_id))
+            _create_chain_copy(cache, path, name)
         return name
 
 

@@ -1,4 +1,4 @@
-"""Refusals of library code that would lose data."""
+"""Recognizes library code that would lose data or mix versions."""
 
 import sys
 import traceback
@@ -7,7 +7,22 @@ from pathlib import Path
 
 from tidepool.errors import InvalidArgumentError
 
+_SPLIT_LOAD_FUNCTION = "datasets.dataset_dict.DatasetDict.load_from_disk"
+_LOAD_FUNCTIONS = (
+    _SPLIT_LOAD_FUNCTION,
+    "datasets.arrow_dataset.Dataset.load_from_disk",
+    "dask.bytes.core.read_bytes",  # It calls `ukey` after it has divided the files by size.
+)
+
 _download_digests: dict[str, int] = {}  # By the local directory of a `load_from_disk`.
+
+
+def _list_callers() -> set[str]:
+    """Return the qualified names of the functions on the call stack, with their modules."""
+    return {
+        f"{frame.f_globals.get('__name__')}.{frame.f_code.co_qualname}"
+        for frame, _ in traceback.walk_stack(sys._getframe())
+    }
 
 
 def _list_cache_calls() -> set[str]:
@@ -21,6 +36,23 @@ def _list_cache_calls() -> set[str]:
 
 def is_called_by_cache() -> bool:
     return bool(_list_cache_calls())
+
+
+def is_checking_destination() -> bool:
+    """Return whether pyarrow lists a directory in order to empty it, or to require it empty."""
+    callers = _list_callers()
+    return "pyarrow.fs.FSSpecHandler._delete_dir_contents" in callers or callers.issuperset(
+        ("pyarrow.fs.FSSpecHandler.get_file_info_selector", "pyarrow.dataset.write_dataset")
+    )
+
+
+def is_single_load() -> bool:
+    """Return whether the caller is a library function that loads all files of one URL."""
+    return not _list_callers().isdisjoint(_LOAD_FUNCTIONS)
+
+
+def is_loading_splits() -> bool:
+    return _SPLIT_LOAD_FUNCTION in _list_callers()
 
 
 def refuse_stale_download(path: str, local_directory: str, digest: int) -> None:

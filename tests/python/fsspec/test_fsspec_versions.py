@@ -302,11 +302,13 @@ def test_numbered_simple_cache_hit_counts_as_a_read(
 ):
     for _ in range(2):
         publish_objects({"a": b"old"}).close()
+    url, options = f"simplecache::tidepool://{dataset}@1/a", {"cache_storage": str(tmp_path)}
+    program = f"import fsspec; fsspec.open({url!r}, simplecache={options}).open()"
+    subprocess.run([sys.executable, "-c", program], check=True)
+    assert (tmp_path / HashCacheMapper()(f"{dataset}@1/a")).read_bytes() == b"old"
     if is_deleted:
         client.delete_version(f"{dataset}@1")
-    (tmp_path / HashCacheMapper()(f"{dataset}@1/a")).write_bytes(b"old")
-    options = {"cache_storage": str(tmp_path)}
-    content = read_url(f"simplecache::tidepool://{dataset}@1/a", simplecache=options)
+    content = read_url(url, simplecache=options)
     publish_objects({"a": b"concurrent"})
     with contextlib.suppress(tidepool.ConflictError):
         fsspec.filesystem("tidepool").pipe(f"{dataset}/a", content + b" derived")

@@ -1,0 +1,229 @@
+"""Listings as reads: a change must not erase a file that a listing has reported as absent.
+
+A listing belongs to the instance or the transaction that has made it, never to the process, and
+binds no file to a writer. journal/design/fsspec-one-writer.md gives the reasons.
+"""
+
+import bisect
+import itertools
+import re
+from array import array
+from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
+
+from fsspec.utils import glob_translate
+
+from tidepool.draft import Draft
+from tidepool.errors import ConflictError, InvalidArgumentError, TidepoolError
+from tidepool.fsspec._read_set import ABSENT, get_fingerprint
+from tidepool.records import ObjectInfo
+from tidepool.version import Version
+
+_sequence_numbers = itertools.count(1)
+
+
+def list_ancestors(key: str) -> list[str]:
+    """Return the root directory "", each other directory above `key`, and `key` itself."""
+    names = key.split("/") if key else []
+    return ["/".join(names[:count]) for count in range(len(names) + 1)]
+
+
+def has_directory(version: Version | None, key: str) -> bool:
+    if version is None or not key:
+        return version is not None
+    return bool(next(version.list_pages(f"{key}/", page_size=1)).objects)
+
+
+class KeyPattern(NamedTuple):
+    prefix: str
+    expression: re.Pattern[str]
+
+
+def parse_key_pattern(text: str) -> KeyPattern | None:
+    """Return None unless `text` has a wildcard."""
+    prefix = re.split(r"[*?[]", text, maxsplit=1)[0]
+    return None if prefix == text else KeyPattern(prefix, re.compile(glob_translate(text)))
+
+
+class Query(NamedTuple):
+    """The keys that one call has asked for."""
+
+    dataset: str
+    directory: str
+    delimiter: str = ""  # With "/", only the direct entries.
+    pattern: KeyPattern | None = None  # Of the glob that has made the call.
+    is_lookup: bool = False  # The call has found neither a file nor a directory of this name.
+
+    @property
+    def prefix(self) -> str:
+        directory_prefix = f"{self.directory}/".removeprefix("/")
+        return max(directory_prefix, self.pattern.prefix if self.pattern else "", key=len)
+
+    def find_entry_key(self, key: str) -> str | None:
+        """Return the entry by which the result would show `key`, which is below `directory`."""
+        if self.pattern and not self.pattern.expression.match(key):
+            return None
+        if key == self.directory or not self.delimiter:
+            return key
+        name_index = len(self.directory) + bool(self.directory)
+        return key[:name_index] + key[name_index:].partition("/")[0]
+
+    def list_entries(self, version: Version | None) -> Iterator[ObjectInfo | str]:
+        """Yield the objects, and the subdirectories without their delimiter."""
+        if version is None:
+            return
+        if self.directory and self.directory in version:
+            yield version.stat(self.directory)
+        for page in version.list_pages(self.prefix, delimiter=self.delimiter):
+            yield from page.objects
+            yield from (prefix[:-1] for prefix in page.common_prefixes)
+
+
+class _Listing(NamedTuple):
+    query: Query
+    sequence_number: int
+    key_hashes: "array[int]"  # Sorted. Of the listed entries, unless `is_compared`.
+    is_compared: bool = False  # `key_hashes` has the entries that a draft's base had in addition.
+
+    def omits_entry(self, key: str) -> bool:
+        index = bisect.bisect_left(self.key_hashes, key_hash := hash(key))
+        return (key_hash in self.key_hashes[index : index + 1]) == self.is_compared
+
+    def omits_key(self, key: str) -> bool:
+        entry_key = self.query.find_entry_key(key)
+        return entry_key is not None and self.omits_entry(entry_key)
+
+
+def _hash_keys(keys: Iterable[str]) -> "array[int]":
+    return array("q", sorted(map(hash, keys)))
+
+
+class InstanceListings:
+    """The last listing of each directory, in 8 bytes for each entry and without a pin."""
+
+    def __init__(self) -> None:
+        self._listings: dict[tuple[str, str], _Listing] = {}
+        self._absent_paths: set[int] = set()  # The hashes of the lookups, which can be numerous.
+        self._refused_files: set[tuple[str, str]] = set()
+
+    def _find_listings(self, dataset: str, key: str) -> Iterator[_Listing]:
+        for directory in list_ancestors(key) if self._listings or self._absent_paths else ():
+            if hash((dataset, directory)) in self._absent_paths:
+                yield _Listing(Query(dataset, directory, is_lookup=True), 0, array("q"))
+            elif listing := self._listings.get((dataset, directory)):
+                yield listing
+
+    def remove_listing(self, query: Query) -> None:
+        self._listings.pop(query[:2], None)
+        self._absent_paths.discard(hash(query[:2]))
+
+    def add_listing(self, query: Query, keys: Iterable[str]) -> None:
+        self.remove_listing(query)
+        if query.is_lookup:
+            self._absent_paths.add(hash(query[:2]))
+        else:
+            self._listings[query[:2]] = _Listing(query, next(_sequence_numbers), _hash_keys(keys))
+
+    def add_found_path(self, dataset: str, key: str, *, is_directory: bool) -> None:
+        """Forget each listing that the program now knows to be outdated."""
+        for listing in self._find_listings(dataset, key):
+            query = listing.query
+            if is_directory and (key == query.directory or not query.delimiter):  # It is no entry.
+                is_outdated = not (listing.key_hashes or listing.is_compared)
+            else:
+                is_outdated = listing.omits_key(key)
+            if is_outdated:
+                self.remove_listing(query)
+
+    def _compare_listing(self, listing: _Listing, base: Version) -> _Listing:
+        """Keep what `listing` lacks at the first change below it. Later files concern no read."""
+        if not listing.is_compared:
+            entries = listing.query.list_entries(base)
+            keys = (entry if isinstance(entry, str) else entry.key for entry in entries)
+            key_hashes = _hash_keys(filter(listing.omits_entry, keys))
+            listing = listing._replace(key_hashes=key_hashes, is_compared=True)
+            if key_hashes:  # In this order, so that other threads always find one of the two.
+                self._listings[listing.query[:2]] = listing
+                self._absent_paths.discard(hash(listing.query[:2]))
+            else:
+                self.remove_listing(listing.query)
+        return listing
+
+    def omits_file(
+        self, dataset: str, key: str, get_base: Callable[[], Version], *, is_removal: bool
+    ) -> bool:
+        """Return whether a change of `key` in a draft with that base erases an unlisted file."""
+        listings = [
+            self._compare_listing(item, get_base()) for item in self._find_listings(dataset, key)
+        ]
+        for listing in sorted(listings, key=lambda item: item.sequence_number, reverse=True):
+            # As after `exists`, a program may remove what its workers have created since a lookup.
+            if listing.omits_key(key) and not (is_removal and listing.query.is_lookup):
+                return key in get_base()
+            if listing.query.find_entry_key(key) == key:
+                break
+        return False
+
+    def create_refusal(self, dataset: str, key: str) -> TidepoolError:
+        """As for a read, the second error is one that ends a retry loop."""
+        is_retry = (dataset, key) in self._refused_files
+        self._refused_files.add((dataset, key))
+        return (InvalidArgumentError if is_retry else ConflictError)(
+            f"another process has created {key!r} of dataset {dataset!r}, which this instance's "
+            "listing did not show: list it again with refresh=True, or use a new instance, "
+            "`fsspec.filesystem('tidepool')`"
+        )
+
+
+class TransactionListings:
+    """A transaction's listings before its draft, which must agree with that draft's base."""
+
+    def __init__(self) -> None:
+        self._queries: set[tuple[Query, int]] = set()  # With 0 if the dataset did not exist.
+        self._versions: dict[tuple[str, int], Version | None] = {}
+
+    def add_listing(self, query: Query, version: Version | None) -> None:
+        number = 0 if version is None or query.is_lookup else version.number
+        self._versions.setdefault((query.dataset, number), version if number else None)
+        self._queries.add((query, number))
+
+    def expect_unchanged(
+        self, draft: Draft, base: Version | None, changed_keys: Iterable[str]
+    ) -> None:
+        """Raise if a listing differs in `base`, and make `draft` conflict with a later change."""
+        queries = [item for item in self._queries.copy() if item[0].dataset == draft.dataset]
+        # Independent writers each find their common directory absent, and then add distinct files.
+        absent_paths = {query.directory for query, _ in queries if query.is_lookup}
+        for key in changed_keys if absent_paths else ():
+            is_looked_up = not absent_paths.isdisjoint(list_ancestors(key))
+            if is_looked_up and get_fingerprint(base, key) != ABSENT:
+                raise _create_conflict(draft.dataset, key)
+        partly_expected = []
+        for query, number in queries:
+            if query.is_lookup:
+                continue
+            _require_equal_entries(query, self._versions[query.dataset, number], base)
+            entries = list(query.list_entries(base)) if query.delimiter else []
+            objects = [entry for entry in entries if not isinstance(entry, str)]
+            if len(objects) == len(entries):
+                draft.expect_unchanged(prefixes=[query.prefix])
+            else:  # The prefix would also conflict with each change within a subdirectory.
+                draft.expect_unchanged(entry.key for entry in objects)
+                partly_expected.append(query)
+        if partly_expected:
+            with draft._client._open_version(draft.dataset) as latest:
+                for query in partly_expected:
+                    _require_equal_entries(query, base, latest)
+
+
+def _require_equal_entries(query: Query, old: Version | None, new: Version | None) -> None:
+    pairs = itertools.zip_longest(query.list_entries(old), query.list_entries(new))
+    if any(old_entry != new_entry for old_entry, new_entry in pairs):
+        raise _create_conflict(query.dataset, query.prefix)
+
+
+def _create_conflict(dataset: str, path: str) -> ConflictError:
+    return ConflictError(
+        f"{path!r} of dataset {dataset!r} has changed since the transaction listed it: repeat the "
+        "transaction"
+    )
