@@ -45,13 +45,14 @@ every file's `mtime`. `ukey`, which `filecache::` calls if `check_files=True`, m
 version. The layers `simplecache::`, `filecache::` and `dir://` resolve `latest` for each URL or request of the file system.
 That includes a layer above an archive's URL. A cache above an archive's `OpenFile` needs a version number, because fsspec would reuse
 it: pass the URL as `fo` instead.
-Without `check_files`, `filecache::` still compares a copy with the instance's version, unless its path has a version number.
+Without `check_files`, `filecache::` still compares a copy with the instance's version. For a path with a version number, it compares
+the version's content id once in each process, because [clusters have the same numbers](../bugs/cache-serves-other-cluster.md).
 Above `reference://`, a cache does not detect a changed target, as with any store.
 
 Both caches store a changed file as a new copy in their last directory. A read removes that file's other copies once they have been unused for a
 minute. A hit counts as a read, so it needs the metadata service, except in `filecache::` with a version number. The directory of
 `simplecache::` needs extended attributes, or each read downloads the file, unless it has a version number and the default name. That of
-`filecache::` needs them only if it has neither.
+`filecache::` needs them if it has neither, and for a hit without the service.
 
 | With `same_names=True` or a `cache_mapper` | Behavior |
 |---|---|
@@ -63,5 +64,5 @@ directly before `tidepool://`, as in `zip://MEMBER::simplecache::tidepool://...`
 if its `fo` is a URL, or a Tidepool file, also in an `io.BufferedReader` or a decompressor of the standard library. A cache cannot trace
 any other `fo`, such as an `io.BytesIO`, to Tidepool, so as with any store, each such archive needs its own `cache_storage`.
 
-`load_from_disk` keeps one download of each URL for the life of the process, so loading a URL again after it has changed is refused.
+`load_from_disk` keeps one download of each URL for the life of the process, so loading a `Dataset` again after it has changed is refused.
 Load it by version number, or `get` it to a new local directory.

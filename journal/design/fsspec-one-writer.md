@@ -192,6 +192,7 @@ too: `cat_file(path, end=0)` suffices. To resize a zarr array or change its attr
 | The removal or rename of a whole zarr array or group, as by `mode="w"` | Also erases the changes of the scope's other writers, unless the remover may have read an older content. It must then read those elements again, as after another process's change |
 | A cache hit, or a write or pickle of zarr's metadata | A read |
 | `exists` finds no file | A read, until its only caller finds or creates the file in that scope |
+| A listing, or a lookup that finds no path | A read of the instance or transaction, with [its own rule](#listings-as-reads) |
 | A read by number or name | Only changes since the instance opened that version conflict, so a job can resume from an earlier version or restore it. If another process's retention has deleted that state, the change is refused. A number that came from `latest`, in a listed URL or a `Version` that the program holds, is a read of `latest` |
 
 **After a rollback, an instance accepts changes only from the transaction's owner, or from a writer inside its own new transaction**,
@@ -203,3 +204,37 @@ tasks and zarr calls that the transaction has started are refused through any in
 | A `multiprocessing` process that any thread starts during it, or a worker that receives its task or instance, as with `num_proc` | Its writes to the transaction's dataset, or to any before the first change, are refused unless the transaction has committed. A pool's tasks are unaffected if they are later, or from another thread that predates the transaction. Let workers write to a new directory beforehand, and rename that in the transaction |
 | A signal handler that interrupts it | The handler's files and transactions commit by themselves. Another thread's write in the transaction waits a second for the handler to return, and is then refused, because it may be the handler's |
 | A change of a named draft | A rollback cannot undo it, so the draft's commit then raises `ConflictError` |
+
+## Listings as reads
+
+A listing shows an instance's pinned version, and a change applies to the newest one. Nothing compared the two, so a compaction
+[removed a file that it had not listed](../bugs/transaction-removes-unlisted-file.md), and pyarrow
+[replaced a table that its check had not seen](../bugs/outdated-listing-replaces-table.md).
+
+| Option | Result |
+|---|---|
+| Record each absent name as `exists` does, also in the process's scope | Not built. That binds a file to one writer for the life of the process, which already refuses correct programs of dask and notebooks |
+| Any change of a listed directory refuses the instance's writes there | Not built. Independent writers each list their common directory to find the remaining work |
+| Keep the listed version, and compare it at each change | Only in a transaction. A long-lived instance would pin a version for each directory |
+| A transaction conflicts with a change of anything that it has listed | Built. It failed `test_transaction_is_one_version`, which globs after its writes while another writer adds a file. That history has a serial order |
+| **An instance protects the files that its listing omitted. A transaction also expects its listings from before its first change** | Chosen |
+
+| Scope | Call | Refused |
+|---|---|---|
+| Instance, also from a URL | `ls`, `find`, `walk`, `glob` | Replacing or removing a file that the directory's last listing omitted. A glob covers only its pattern. A rename erases nothing at its source |
+| Instance | `info`, `isdir` or `exists` finds no path | Replacing a file at or below that path. A driver may still remove what its workers have created there |
+| Transaction | A listing before its first change | The commit, if the result differs by then |
+| Transaction | A lookup that finds no path, before its first change | The commit, if it changes an existing file at or below that path |
+
+An instance keeps the sorted hashes of a listing's entries. Its first change below the directory lists that again in the draft's base, and keeps only
+the additional entries. Without that step, a zarr array that was created in an absent directory could never overwrite its workers' chunks.
+A file is exempt once the instance has found it, or the process has read or written its current content.
+
+That protects equal names, but pyarrow's files can have other names than the existing ones. Its two listings of a destination therefore move the instance to the newest version.
+
+Three cases remain:
+
+- A listing after a transaction's first change shows the draft's base, and is not expected. Two such transactions can each miss the other's new file. Neither erases it.
+- The service compares keys and prefixes. For a one-level listing with subdirectories, a prefix would conflict with every change below them, so the
+  client compares it with the newest version just before the commit. An entry that is added between the two is missed, and not erased.
+- A listing by one URL and a change by another meet only in a transaction.
