@@ -28,7 +28,7 @@ reference little else: the test with five saves by URL retains N + 1 checkpoints
 
 `publish(dataset, base="latest").commit(is_partial=False)` already did it, but not from the command line, and each repetition, as by every
 rank or after a timeout, would count as a save and displace a real one. `mark-complete` does nothing if the latest version is complete.
-Simultaneous calls can still each publish one. It takes no version number, because a commit on a numbered base would revert later writes.
+The service [refuses a mark of a version that is no longer the latest](../bugs/mark-completes-another-version.md). It takes no version number, because a commit on a numbered base would revert later writes.
 
 ## Showing the wait
 
@@ -52,11 +52,27 @@ whole copy stayed readable, and the mark deleted every earlier version.
 
 A dataset that is written only file by file frees nothing until it is marked, and its records stay in etcd.
 
+## A checkpoint beside another save
+
+A checkpoint may inherit the mixed files of a killed overwrite, and a log beside it makes the same commits as that overwrite. Each record
+therefore has its parent, a hash of the keys that it replaced, and whether it is **whole**: a mark, or a commit without a base. Since the
+newest whole version, retention keeps the versions between the checkpoints around the first and the last overwrite with each hash.
+
+| Option | Result |
+|---|---|
+| Keep every overwrite until a mark | Exact, but one rewritten status file keeps every checkpoint |
+| Keep the newest mark | It has expired if checkpoints followed it before the overwrite, and a save may have no mark |
+| Keep the version before each file's last overwrite | Two killed attempts lose the copy |
+| Keep only the overwritten keys | A version is immutable, so this needs new versions that nobody committed |
+| **The first and the last overwrite, with their neighbors** | The first keeps the marked save. The last overwrite of a file that the killed attempts did not reach keeps an unmarked one. Neighbors reference the same checkpoint, so they cost little. Chosen |
+
+The cost is up to two checkpoints for each rewritten file, and usually for all files together. Appends do not count, or each run of `CSVLogger` would keep two.
+They have the operation `append`, because the service cannot recognize one without reading the object. All removals share one hash, or rotated files would keep every checkpoint.
+
 ## What remains
 
-A checkpoint completes its whole dataset, so it lets retention delete the last whole copy of another, unfinished save there. A log beside
-the checkpoints makes the same commits as that save, and sparing it would free no checkpoint. Keep the two in separate datasets.
-`test_checkpoint_keeps_the_whole_copy_of_another_save` is expected to fail.
+Of several saves without a mark, the newest whole one can expire if killed attempts, with checkpoints between them, have since overwritten or removed
+every file. Rewritten logs make the same commits. The state before the first overwrite stays.
 
 ## Tests
 

@@ -180,6 +180,7 @@ class Client:
         """Declare the newest objects a finished save, so that retention may delete earlier ones.
 
         Publishes them as a complete version, unless the latest version is one. Returns that.
+        Raises `ConflictError` if another change is committed during the call.
         """
         return self._native.mark_complete(dataset)
 

@@ -113,6 +113,7 @@ class CommitValidator {
       if (!replaced) co_return std::unexpected(replaced.error());
       if (replaced->object_count > 0 && !inputs_.allows_overwrite)
         co_return MakeError(ErrorCode::kAlreadyExists, "key {:?} already exists", key);
+      ReportReplacement(key, *replaced, *change);
       Status status;
       if (checks_expected) status = co_await CheckUnchanged(expected, replaced, pattern);
       if (status && change->object_count > replaced->object_count)
@@ -120,6 +121,12 @@ class CommitValidator {
       if (!status) co_return status;
     }
     co_return {};
+  }
+
+  void ReportReplacement(const std::string& key, const ManifestTotals& replaced,
+                         const ManifestTotals& change) const {
+    if (inputs_.on_replacement && replaced.object_count > 0 && change != replaced)
+      inputs_.on_replacement(key, change.object_count == 0);
   }
 
   // `key` must exceed that of the previous call.

@@ -1,7 +1,9 @@
 // Decides whether a commit may be applied. docs/versions.md states the rule.
 #pragma once
 
+#include <functional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "format/manifest_merge.h"
@@ -32,6 +34,9 @@ struct CommitInputs {
   std::optional<ManifestRoot> parent;
   bool is_rebased = false;
   bool allows_overwrite = true;
+  // If set, ValidateCommit calls it in ascending order with each key of `parent` that `fragments`
+  // remove or give other content.
+  std::function<void(std::string_view key, bool is_removal)> on_replacement;
 };
 
 // Returns kConflict if `expected` and `newest` differ at a key that matches `unchanged_patterns`

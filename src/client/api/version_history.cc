@@ -28,6 +28,20 @@ Result<Draft> BeginRollback(const Client& client, std::string_view dataset, uint
                         {.draft = std::format("rollback-to-{}", version), .base_version = version});
 }
 
+Result<VersionInfo> OpenLatestInfo(const Client& client, std::string_view dataset) {
+  return client.Open(dataset).transform([](const Version& version) { return version.GetInfo(); });
+}
+
+Result<VersionInfo> PublishMark(const Client& client, const VersionInfo& version) {
+  Result<Draft> draft = client.Publish(version.dataset, {.base_version = version.number});
+  if (!draft) return std::unexpected(draft.error());
+  // The draft conflicts with later versions, but one may have been published before it began.
+  const Result<VersionInfo> latest = OpenLatestInfo(client, version.dataset);
+  if (latest && latest->number == version.number) return draft->Commit({}, {.is_partial = false});
+  std::ignore = draft->Abort();
+  return latest ? MakeError(ErrorCode::kConflict, "it is no longer the latest") : latest;
+}
+
 // Omits the versions that are deleted before they are opened.
 Result<std::vector<VersionUsage>> MeasureVersions(const Client& client,
                                                   const std::vector<VersionInfo>& versions,
@@ -87,13 +101,23 @@ Result<VersionInfo> Client::RollBack(const DatasetPath& path) const {
 }
 
 Result<VersionInfo> Client::MarkComplete(std::string_view dataset) const {
-  const Result<VersionInfo> latest =
-      Open(dataset).transform([](const Version& version) { return version.GetInfo(); });
+  const Result<VersionInfo> latest = OpenLatestInfo(*this, dataset);
   // A duplicate would displace an earlier save from the retention.
   if (!latest || !latest->is_partial) return latest;
-  return Publish(dataset, {.base_version = kLatestVersion}).and_then([](Draft draft) {
-    return draft.Commit({}, {.is_partial = false});
-  });
+  const Result<VersionInfo> mark = PublishMark(*this, *latest);
+  if (GetErrorCode(mark) != ErrorCode::kConflict && GetErrorCode(mark) != ErrorCode::kNotFound)
+    return mark;
+  const Result<std::vector<VersionInfo>> versions = ListVersions(dataset);
+  if (!versions) return std::unexpected(versions.error());
+  // A concurrent call, such as that of another rank, may have marked the same version.
+  for (const VersionInfo& info : *versions) {
+    if (info.number > latest->number && !info.is_partial && info.content_id == latest->content_id)
+      return info;
+  }
+  return MakeError(
+      ErrorCode::kConflict,
+      "cannot mark {}@{} complete; repeat the call when no save is unfinished. Cause: {}", dataset,
+      latest->number, mark.error().message);
 }
 
 Result<std::vector<VersionUsage>> Client::MeasureUsage(std::string_view dataset,

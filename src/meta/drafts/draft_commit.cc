@@ -118,6 +118,7 @@ struct CommitVersions {
   bool is_independent = false;  // The commit uses neither of them.
   bool is_parent_partial = false;
   bool is_checkpoint = false;  // The new version is one. A rollback inherits that.
+  bool is_mark = false;        // The commit only declares its parent complete.
 };
 
 // Also adds the manifests and the options to `inputs`.
@@ -142,7 +143,8 @@ CommitVersions SelectVersions(const DatasetState& state, const DraftRecord& draf
           .is_independent = !inputs.parent && inputs.unchanged_patterns.empty(),
           .is_parent_partial = parent != nullptr && parent->is_partial,
           .is_checkpoint = draft.is_checkpoint ||
-                           (parent != nullptr && parent->is_checkpoint && !HasChanges(inputs))};
+                           (parent != nullptr && parent->is_checkpoint && !HasChanges(inputs)),
+          .is_mark = parent != nullptr && request.is_partial == false && !HasChanges(inputs)};
 }
 
 // Nothing pins `versions`, but no collector has touched one that `state` still has in its role.
@@ -164,6 +166,14 @@ Status CheckExpectedVersionExists(const DraftRecord& draft, const CommitVersions
                    draft.expected_version);
 }
 
+// A later partial version may be an unfinished save, and a second mark would count as a save.
+Status CheckMarkIsCurrent(const DraftRecord& draft, const CommitVersions& versions) {
+  if (!versions.is_mark || versions.newest == versions.expected) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "version {}, which it declares complete, is no longer the latest",
+                   draft.GetExpectedVersion());
+}
+
 Task<Status> ValidateManifest(PageLoader loader, const DraftRecord& draft,
                               const CommitVersions& versions, CommitInputs& inputs,
                               const MergedManifest& manifest) {
@@ -173,6 +183,7 @@ Task<Status> ValidateManifest(PageLoader loader, const DraftRecord& draft,
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "no writer has objects, and it has no base version");
   }
+  if (const Status current = CheckMarkIsCurrent(draft, versions); !current) co_return current;
   inputs.merged = manifest.root;
   const Status valid = co_await ValidateCommit(std::move(loader), inputs);
   co_return valid ? CheckExpectedVersionExists(draft, versions, inputs) : valid;
@@ -181,17 +192,19 @@ Task<Status> ValidateManifest(PageLoader loader, const DraftRecord& draft,
 // A commit without a base expects nothing, so it may be that of a job whose successor has
 // published.
 Status CheckSuccessorsAreRetained(const DatasetState& state, const wire::CommitRequestT& request,
-                                  const CommitInputs& inputs, uint64_t epoch_number) {
+                                  const CommitInputs& inputs, uint64_t epoch_number,
+                                  uint64_t retain_count) {
   if (inputs.parent) return {};
   const std::string end_attempt = FormatAttemptPrefix(epoch_number, state.head.attempt_count + 1);
-  RetentionCounter without_commit(state.head.retention.retain_count);
+  RetentionCounter without_commit(state, retain_count);
   RetentionCounter with_commit = without_commit;
-  with_commit.AddVersion({.is_partial = request.is_partial.value_or(false)});
+  const bool is_partial = request.is_partial.value_or(false);
+  with_commit.AddVersion({.is_partial = is_partial, .is_whole = !is_partial});
   for (const VersionRecord& version : state.GetRecords<VersionRecord>() | std::views::reverse) {
     if (version.state >= VersionState::kDeleting) continue;
     const bool is_deleted = without_commit.AddVersion(version) != with_commit.AddVersion(version);
     // An intermediate state, such as a log write, is no successor of a complete version.
-    if (version.is_partial && request.is_partial != true) continue;
+    if (version.is_partial && !is_partial) continue;
     if (!is_deleted || version.attempt < request.attempt || version.attempt >= end_attempt)
       continue;
     return MakeError(
@@ -229,6 +242,27 @@ Task<Status> AuditParent(VersionAuditor& auditor, const DatasetState& state,
                          const VersionRecord* parent) {
   if (parent == nullptr || !auditor.NeedsAudit(state, *parent)) co_return {};
   co_return co_await auditor.AuditVersion(state.name, parent->number);
+}
+
+// A recovery restores `version` from its record alone, so it may have hidden the version or lost
+// its blobs. A success would then tell the caller that its objects are stored.
+Task<Status> CheckRepeatedCommit(ServiceContext& context, const DatasetState& state,
+                                 const VersionRecord& version) {
+  if (!IsInherited(context.epoch(), version)) co_return {};
+  const auto make_conflict = [&](std::string_view reason) {
+    return MakeError(ErrorCode::kConflict,
+                     "draft {:?} was already committed as {}@{}, but {}: publish its objects again "
+                     "with another attempt token",
+                     version.draft, state.name, version.number, reason);
+  };
+  if (!version.IsVisible() && !version.is_expired && version.delete_request_id.empty())
+    co_return make_conflict("that version is hidden since a recovery");
+  if (IsCollected(&version) || (version.IsVisible() && !context.auditor.NeedsAudit(state, version)))
+    co_return {};
+  const auto unreadable =
+      co_await FindUnreadableVersions(context, state.name, std::array{&version});
+  if (!unreadable || unreadable->empty()) co_return DiscardValue(unreadable);
+  co_return make_conflict("the source lacks data of that version");
 }
 
 // A refusal is final: a delayed duplicate of `request` must not apply the draft later.
@@ -311,6 +345,7 @@ struct PreparedCommit {
   bool is_parent_readable = false;
   const Result<MergedManifest>& manifest;
   uint64_t used_blob_count = 0;
+  uint64_t overwrite_hash = 0;
   const Status& validation;
 };
 
@@ -338,11 +373,14 @@ Result<bool> AssignNumber(ServiceContext& context, const PreparedCommit& commit,
   // With an unreadable parent the draft is aborted, or it would hold that version once deleted.
   if (!manifest && commit.is_parent_readable)
     return RefuseRequest(transaction, **open_draft, request, manifest.error());
-  const Status status =
-      commit.validation.and_then([&] { return CheckUploadIsCurrent(current, draft); })
-          .and_then([&] {
-            return CheckSuccessorsAreRetained(current, request, inputs, context.epoch().number);
-          });
+  Status status = commit.validation.and_then([&] { return CheckUploadIsCurrent(current, draft); });
+  // A recovery can keep the commit and lose a pending setting.
+  for (const uint64_t retain_count :
+       std::set{current.head.retention.retain_count, current.head.GetDurableRetainCount()}) {
+    if (status)
+      status = CheckSuccessorsAreRetained(current, request, inputs, context.epoch().number,
+                                          retain_count);
+  }
   if (!status) return RefuseInvalidCommit(transaction, **open_draft, request, status.error());
   if (std::ranges::contains((*open_draft)->refused_request_ids, request.request_id)) {
     return MakeError(ErrorCode::kConflict,
@@ -350,6 +388,7 @@ Result<bool> AssignNumber(ServiceContext& context, const PreparedCommit& commit,
   }
   const Result<uint64_t> number = GetNextNumber(context.epoch(), current.head.last_version);
   if (!number) return std::unexpected(number.error());
+  const bool is_partial = request.is_partial.value_or(versions.is_parent_partial);
   transaction.SetRecordState(**open_draft, DraftState::kCommitted);
   AppendVersion(transaction, draft.owner,
                 {.number = *number,
@@ -361,9 +400,12 @@ Result<bool> AssignNumber(ServiceContext& context, const PreparedCommit& commit,
                  .total_bytes = manifest->totals.byte_count,
                  .is_checkpoint = versions.is_checkpoint,
                  .round_id = context.round_id(),
-                 .is_partial = request.is_partial.value_or(versions.is_parent_partial),
+                 .is_partial = is_partial,
                  .token = draft.has_random_token ? "" : draft.token,
-                 .has_random_token = draft.has_random_token});
+                 .has_random_token = draft.has_random_token,
+                 .parent_version = versions.parent == nullptr ? 0 : versions.parent->number,
+                 .overwrite_hash = is_partial ? commit.overwrite_hash : 0,
+                 .is_whole = !is_partial && (versions.parent == nullptr || versions.is_mark)});
   ScheduleSweep(transaction.MutateHead(), commit.writer_requests, commit.used_blob_count);
   return true;
 }
@@ -416,7 +458,9 @@ Task<Result<wire::VersionT>> DraftService::CompleteCommit(const wire::CommitRequ
         (is_rolled_forward ||
          (!(*state)->IsApplyingRetention() && (*state)->head.unstamped_count == 0))) {
       co_await RemoveAttemptDirectoryIfEmpty(context_, request.dataset, request.attempt);
-      co_return EncodeVersion(request.dataset, *version);
+      co_return (co_await CheckRepeatedCommit(context_, **state, *version)).transform([&] {
+        return EncodeVersion(request.dataset, *version);
+      });
     }
     const Status status = co_await context_.records.RollForward(request.dataset);
     if (!status) co_return std::unexpected(status.error());
@@ -554,6 +598,10 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
   uint64_t used_blob_count = 0;
   const Result<MergedManifest> manifest =
       co_await BuildManifest(request.dataset, **draft, *inputs, parent_audit, used_blob_count);
+  uint64_t overwrite_hash = 0;
+  inputs->on_replacement = [&](std::string_view key, bool is_removal) {
+    overwrite_hash = AddReplacedKey(overwrite_hash, (*draft)->name, key, is_removal);
+  };
   Status valid = DiscardValue(manifest);
   if (valid)
     valid = co_await ValidateManifest(context_.MakeBoundedPageLoader(), **draft, versions, *inputs,
@@ -580,6 +628,7 @@ Task<Result<bool>> DraftService::TryCreateVersion(const DatasetState& state,
                               .is_parent_readable = parent_audit.has_value(),
                               .manifest = manifest,
                               .used_blob_count = used_blob_count,
+                              .overwrite_hash = overwrite_hash,
                               .validation = valid};
   const auto assign_number = [&](DatasetTransaction& transaction) {
     return AssignNumber(context_, commit, transaction);

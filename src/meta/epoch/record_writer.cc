@@ -69,15 +69,29 @@ bool FinalizeRecord(DatasetTransaction& transaction, const Record& record,
   return true;
 }
 
-// Marks the catalog as outdated if the path of `record` holds another change.
+// Marks the catalog as outdated if `stored`, the record at `path`, is another change than `record`.
+template <typename Record>
+Task<Status> CompareStoredRecord(EpochCatalog& catalog, const std::string& path,
+                                 const Result<Record>& stored, const Record& record) {
+  if (!stored || IsSameChange(*stored, record)) co_return DiscardValue(stored);
+  co_return co_await catalog.MarkOutdated(std::format("{} is from another request", path));
+}
+
+template <typename Record>
+Task<Status> CheckDatasetRecord(SourceStore& source, EpochCatalog& catalog, std::string dataset,
+                                Record record) {
+  const std::string path = GetRecordPath(dataset, record).Format(catalog.epoch());
+  const Result<Record> stored = co_await ReadSourceRecord<Record>(source, path);
+  co_return co_await CompareStoredRecord(catalog, path, stored, record);
+}
+
 template <typename Record>
 Task<Status> CreateDatasetRecord(SourceStore& source, EpochCatalog& catalog, std::string dataset,
                                  Record record) {
   const std::string path = GetRecordPath(dataset, record).Format(catalog.epoch());
   const Result<Record> stored =
       co_await CreateSourceRecord(source, path, record, /*needs_identity=*/true);
-  if (!stored || IsSameChange(*stored, record)) co_return DiscardValue(stored);
-  co_return co_await catalog.MarkOutdated(std::format("{} is from another request", path));
+  co_return co_await CompareStoredRecord(catalog, path, stored, record);
 }
 
 }  // namespace
@@ -88,7 +102,7 @@ void ApplyRetention(DatasetTransaction& transaction, bool counts_pending_commits
   const size_t max_count =
       std::min(kMaxChangeCount, kMaxKeysPerTransaction - transaction.GetWriteCount());
   std::vector<VersionRecord> expired;
-  RetentionCounter counter(retention.retain_count);
+  RetentionCounter counter(transaction.state(), retention.retain_count);
   for (const auto& version :
        transaction.state().GetRecords<VersionRecord>() | std::views::reverse) {
     if (expired.size() == max_count) break;
@@ -97,8 +111,10 @@ void ApplyRetention(DatasetTransaction& transaction, bool counts_pending_commits
     if (version.state == VersionState::kLive && !counter.AddVersion(version))
       expired.push_back(version);
   }
-  for (const VersionRecord& version : expired)
-    transaction.SetRecordState(version, VersionState::kDeleting);
+  for (VersionRecord& version : expired) {
+    version.is_expired = true;
+    transaction.SetRecordState(std::move(version), VersionState::kDeleting);
+  }
 }
 
 RecordWriter::Changes::Changes(const DatasetState& state)
@@ -186,12 +202,25 @@ Task<Status> RecordWriter::FinalizeListedChanges(std::string dataset,
       ++transaction.MutateHead().unstamped_count;
       return {};
     };
-    Status status = co_await watermarks_.CheckControlEndpoint();
+    Status status = co_await CheckStoredChanges(dataset, changes);
+    if (status) status = co_await watermarks_.CheckControlEndpoint();
     if (status) status = co_await catalog_.VerifyEpochIsCurrent();
     if (status)
       status = co_await datasets_.UpdateRecords(dataset, kMaxKeysPerTransaction, finalize_changes);
     if (!status) co_return status;
   }
+}
+
+Task<Status> RecordWriter::CheckStoredChanges(const std::string& dataset, const Changes& changes) {
+  std::vector<Task<Status>> checks;
+  const auto add_record = [&](const auto& record) {
+    checks.push_back(CheckDatasetRecord(source_, catalog_, dataset, record));
+  };
+  std::ranges::for_each(changes.versions, add_record);
+  std::ranges::for_each(changes.pins, add_record);
+  if (changes.retention) add_record(*changes.retention);
+  co_return co_await ForEachConcurrently(checks.size(), kSourceRecordConcurrency,
+                                         [&](size_t index) { return std::move(checks[index]); });
 }
 
 Task<Status> RecordWriter::WriteChanges(const std::string& dataset, const Changes& changes) {

@@ -26,7 +26,8 @@ class RecordWriter {
   Task<Status> RollForward(std::string dataset) { return batcher_.Submit(std::move(dataset), {}); }
 
   // Makes the pending changes final whose records are among the listed `paths`. It needs only the
-  // control endpoint, and leaves the watermark to the next RollForward.
+  // control endpoint, and leaves the watermark to the next RollForward. Like that, it marks the
+  // catalog as outdated if a record is from another request.
   Task<Status> FinalizeListedChanges(std::string dataset, std::vector<RecordPath> paths);
 
   // Each writes a record in its present state.
@@ -40,6 +41,7 @@ class RecordWriter {
 
   Task<Status> CompleteAllChanges(const std::string& dataset);
   void FinalizeChanges(DatasetTransaction& transaction, const Changes& changes) const;
+  Task<Status> CheckStoredChanges(const std::string& dataset, const Changes& changes);
   Task<Status> WriteChanges(const std::string& dataset, const Changes& changes);
 
   EpochCatalog& catalog_;

@@ -90,10 +90,23 @@ class ListedChangesTest : public ClusterTest {
     EXPECT_EQ(ReadState()->head.last_version, 3);
   }
 
+  template <typename Record>
+  Status StoreAndFinalize(const Record& record) {
+    const RecordPath path = GetRecordPath(kDataset, record);
+    Require(WriteSourceRecord(*source, path.Format(epoch), record));
+    return Run(services.context.records.FinalizeListedChanges(kDataset, {path}));
+  }
+
   Status FinalizeCommit(uint64_t number) {
-    const VersionRecord version{.number = number, .state = VersionState::kLive};
-    return Run(services.context.records.FinalizeListedChanges(kDataset,
-                                                              {GetRecordPath(kDataset, version)}));
+    VersionRecord version = *ReadState()->FindVersion(number);
+    version.state = VersionState::kLive;
+    return StoreAndFinalize(version);
+  }
+
+  void ExpectOutdatedCatalog(const Status& status) {
+    EXPECT_THAT(status, FailsWith(ErrorCode::kUnavailable));
+    EXPECT_EQ(DecodeRecord<ClusterRecord>(etcd.data.entries.at(kClusterKey).value).value().state,
+              ClusterState::kOutdated);
   }
 
   DatasetStatePtr ReadState() { return Require(services.context.datasets.ReadState(kDataset)); }
@@ -116,6 +129,15 @@ TEST_F(ListedChangesTest, UnlistedChangesStayPending) {
 TEST_F(ListedChangesTest, CommitAfterAnUnlistedOneStaysPending) {
   EXPECT_THAT(FinalizeCommit(3), IsOk());
   EXPECT_THAT(ListVersionNumbers(), testing::ElementsAre(1));
+}
+
+TEST_F(ListedChangesTest, CommitRecordOfAnotherAttemptMakesTheCatalogOutdated) {
+  ExpectOutdatedCatalog(StoreAndFinalize(
+      VersionRecord{.number = 2, .state = VersionState::kLive, .attempt = "other"}));
+}
+
+TEST_F(ListedChangesTest, RetentionRecordOfAnotherRequestMakesTheCatalogOutdated) {
+  ExpectOutdatedCatalog(StoreAndFinalize(RetentionRecord{.sequence = 1, .request_id = "other"}));
 }
 
 TEST_F(ListedChangesTest, ListingOfADiskWithoutTheWatermarkIsRefused) {

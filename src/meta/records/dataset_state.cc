@@ -40,7 +40,7 @@ bool DatasetState::HasPendingChanges() const {
 
 bool DatasetState::IsApplyingRetention() const {
   if (head.retention.is_pending) return true;
-  RetentionCounter counter(head.retention.retain_count);
+  RetentionCounter counter(*this, head.retention.retain_count);
   bool has_deletion = false;
   bool exceeds_retention = false;
   for (const VersionRecord& version : GetRecords<VersionRecord>() | std::views::reverse) {

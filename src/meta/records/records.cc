@@ -42,12 +42,11 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ClusterState, {{ClusterState::kRecovering, "recover
 NLOHMANN_JSON_SERIALIZE_ENUM(NodeRole,
                              {{NodeRole::kHost, "host"}, {NodeRole::kRegional, "regional"}})
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VersionRecord, number, state, attempt, draft,
-                                                writers_digest, manifest_root_base64, object_count,
-                                                total_bytes, is_checkpoint, published_at_ms,
-                                                delete_request_id, late_pin_count, round_id,
-                                                is_partial, creator, stamp, token, is_token_stamped,
-                                                has_random_token, is_indexed_after_epoch_check)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    VersionRecord, number, state, attempt, draft, writers_digest, manifest_root_base64,
+    object_count, total_bytes, is_checkpoint, published_at_ms, delete_request_id, late_pin_count,
+    round_id, is_partial, creator, stamp, token, is_token_stamped, has_random_token,
+    is_indexed_after_epoch_check, parent_version, overwrite_hash, is_whole, is_expired)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DraftRecord, attempt, state, name, token,
                                                 base_version, is_checkpoint, created_at_ms,
                                                 abort_reason, owner, expected_version,
@@ -61,7 +60,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitReservation, attempt, duration_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DatasetHead, last_version, attempt_count,
                                                 release_count, erase_count, history_hash, retention,
                                                 creator, reservation, last_published_at_ms,
-                                                unstamped_count, unswept_version, is_audited)
+                                                unstamped_count, unswept_version, is_audited,
+                                                requested_retention_sequence, previous_retain_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EpochRecord, cluster_id, number, id,
                                                 unlogged_revision_count, attempt_suffix,
                                                 first_version, has_accepted_loss)

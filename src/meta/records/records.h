@@ -71,6 +71,11 @@ struct VersionRecord {
   bool has_random_token = false;
   // Earlier releases wrote the index entry first, so theirs does not prove that the commit passed.
   bool is_indexed_after_epoch_check = false;
+  uint64_t parent_version = 0;  // The version that it changed. 0 without one, or if unknown.
+  uint64_t overwrite_hash = 0;  // See AddReplacedKey. 0 if it replaced no file of a save.
+  // It is complete, and has no parent or is a mark. Another complete one may inherit mixed files.
+  bool is_whole = false;
+  bool is_expired = false;  // The retention has deleted it.
 
   [[nodiscard]] std::string GetId() const { return FormatSequenceNumber(number); }
   [[nodiscard]] bool IsVisible() const {
@@ -178,6 +183,17 @@ struct DatasetHead {
   // The last version whose writers have discarded blobs, until a sweep follows it. Otherwise 0.
   uint64_t unswept_version = 0;
   bool is_audited = false;  // The versions that a recovery has restored have all of their blobs.
+  // The sequence of the last setting that a request has started, and the count that it replaced.
+  // A recovery restores neither, because its pending setting is already in the source.
+  uint64_t requested_retention_sequence = 0;
+  uint64_t previous_retain_count = 0;
+
+  // Returns the count of the newest setting that is known to survive the loss of the catalog.
+  [[nodiscard]] uint64_t GetDurableRetainCount() const {
+    return retention.is_pending && retention.sequence == requested_retention_sequence
+               ? previous_retain_count
+               : retention.retain_count;
+  }
 };
 
 // An epoch is the lifetime of one catalog, from initialization or a recovery to the next recovery.

@@ -8,6 +8,7 @@
 #include "control/protocol.h"
 #include "meta/epoch/record_index.h"
 #include "meta/epoch/takeover.h"
+#include "meta/records/retention.h"
 
 namespace tidepool {
 namespace {
@@ -32,6 +33,10 @@ template <typename Record>
 Task<Status> EraseTombstones(DatasetStore& datasets, const DatasetState& state) {
   auto ids = state.GetRecords<Record>() | std::views::filter(&Record::IsTombstone) |
              std::views::transform(&Record::GetId) | std::ranges::to<std::vector>();
+  if constexpr (std::is_same_v<Record, VersionRecord>) {
+    const std::set<std::string> protecting_ids = FindProtectingRecords(state);
+    std::erase_if(ids, [&](const std::string& id) { return protecting_ids.contains(id); });
+  }
   return datasets.UpdateEachRecord<Record>(
       state.name, std::move(ids), [](DatasetTransaction& transaction, const Record& record) {
         if constexpr (std::is_same_v<Record, DraftRecord>)

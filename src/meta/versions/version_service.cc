@@ -17,7 +17,7 @@ namespace {
 
 // One transaction starts only some of a setting's deletions.
 bool HasUnstartedDeletions(const DatasetState& state) {
-  RetentionCounter counter(state.head.retention.retain_count);
+  RetentionCounter counter(state, state.head.retention.retain_count);
   const auto is_expired = [&](const VersionRecord& version) {
     return version.state == VersionState::kLive && !counter.AddVersion(version);
   };
@@ -81,7 +81,7 @@ Task<Result<wire::DatasetListT>> VersionService::ListDatasets() {
     list.datasets.push_back({.name = state->name,
                              .latest_version = (*latest)->number,
                              .version_count = static_cast<uint64_t>(std::ranges::distance(visible)),
-                             .retain_count = state->head.retention.retain_count,
+                             .retain_count = state->head.GetDurableRetainCount(),
                              .oldest_published_at_ms = visible.front().published_at_ms});
   }
   co_return list;
@@ -178,10 +178,13 @@ Task<Status> VersionService::SetRetention(wire::RetentionRequestT request) {
     }
     const Result<uint64_t> sequence = GetNextNumber(context_.epoch(), current.sequence);
     if (!sequence) return std::unexpected(sequence.error());
-    return transaction.MutateHead().retention = {.sequence = *sequence,
-                                                 .retain_count = request.retain_count,
-                                                 .request_id = request.request_id,
-                                                 .is_pending = true};
+    DatasetHead& head = transaction.MutateHead();
+    head.requested_retention_sequence = *sequence;
+    head.previous_retain_count = current.retain_count;
+    return head.retention = {.sequence = *sequence,
+                             .retain_count = request.retain_count,
+                             .request_id = request.request_id,
+                             .is_pending = true};
   };
   Result<RetentionRecord> setting;
   for (bool is_pending = true; is_pending; is_pending = setting->is_pending) {

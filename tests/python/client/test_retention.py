@@ -1,7 +1,8 @@
 """Retention keeps the versions of a file-by-file save until complete ones follow."""
 
 import multiprocessing
-from concurrent.futures import ProcessPoolExecutor
+import threading
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import fsspec
 import pytest
@@ -160,13 +161,98 @@ def test_distributed_checkpoints_by_url_are_freed(file_system, client, dataset, 
     assert client.collect_garbage().freed_bytes > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it completes the whole dataset")
+def save_checkpoint(file_system, dataset, step):
+    with file_system.transaction:  # As Lightning does.
+        file_system.pipe(f"{dataset}/last.ckpt", b"%d" % step)
+
+
+@pytest.mark.parametrize("operation", ["pipe", "mv", "rm"])
+@pytest.mark.parametrize("is_marked", [False, True])
+@pytest.mark.parametrize("attempt_count", [1, 3])
 def test_checkpoint_keeps_the_whole_copy_of_another_save(
-    file_system, client, dataset, list_contents
+    file_system, client, dataset, list_contents, attempt_count, is_marked, operation
 ):
     file_system.pipe({f"{dataset}/{key}": b"old" for key in "ab"})
     client.set_retention(dataset, 1)
+    if is_marked:
+        client.mark_complete(dataset)
+    for step in range(2):
+        save_checkpoint(file_system, dataset, step)
+    for step in range(2, 2 + attempt_count):
+        if operation == "rm":
+            file_system.rm(f"{dataset}/a")
+        file_system.pipe(f"{dataset}/{'a.tmp' if operation == 'mv' else 'a'}", b"%d" % step)
+        if operation == "mv":
+            file_system.mv(f"{dataset}/a.tmp", f"{dataset}/a")
+        save_checkpoint(file_system, dataset, step)
+    assert (b"old", b"old") in [(item.get("a"), item["b"]) for item in list_contents()]
+
+    file_system.pipe({f"{dataset}/{key}": b"new" for key in "ab"})
+    mark = client.mark_complete(dataset)
+    assert client.list_versions(dataset) == [mark]
+
+
+def test_checkpoint_keeps_the_last_of_several_unmarked_saves(
+    file_system, client, dataset, list_contents
+):
+    file_system.touch(f"{dataset}/README")
+    client.set_retention(dataset, 1)
+    for step, keys in enumerate(["abc", "abc", "abc", "cba", "ab", "ab"]):
+        for key in keys:
+            file_system.pipe(f"{dataset}/{key}", b"%d" % step)
+        save_checkpoint(file_system, dataset, step)
+    assert [b"3"] * 3 in [[item.get(key) for key in "abc"] for item in list_contents()]
+
+
+def test_checkpoints_beside_rewritten_and_rotated_files_are_freed(
+    file_system, client, dataset, list_contents
+):
+    file_system.pipe(f"{dataset}/sample-0", b"image")
+    client.set_retention(dataset, 1)
+    for step in range(1, 9):
+        file_system.pipe(f"{dataset}/status", b"%d" % step)
+        file_system.pipe(f"{dataset}/sample-{step}", b"image")
+        file_system.rm(f"{dataset}/sample-{step - 1}")
+        save_checkpoint(file_system, dataset, step)
+    # The first overwrite follows checkpoint 1, and the last one checkpoint 7.
+    assert {item.get("last.ckpt") for item in list_contents()} == {None, b"1", b"7", b"8"}
+
+
+def test_deletion_of_an_unfinished_save_keeps_the_version_that_it_changed(
+    file_system, client, dataset, list_contents
+):
+    file_system.pipe(f"{dataset}/a", b"first")
+    client.set_retention(dataset, 1)
+    with file_system.transaction:
+        file_system.pipe({f"{dataset}/{key}": b"whole" for key in "ab"})
+    file_system.pipe(f"{dataset}/a", b"unfinished")
+    file_system.mv(f"{dataset}/b", f"{dataset}/b.old")
+    for number in (3, 4):
+        client.delete_version(f"{dataset}@{number}")
+    assert list_contents()[-1] == dict.fromkeys("ab", b"whole")
+
+
+def test_concurrent_marks_publish_one_version(file_system, client, dataset):
+    rank_count = 8
+    barrier = threading.Barrier(rank_count)
+
+    def mark_complete(_rank):
+        barrier.wait(120)
+        return client.mark_complete(dataset).number
+
+    with ThreadPoolExecutor(rank_count) as pool:
+        for step in range(1, 4):
+            file_system.pipe(f"{dataset}/a", b"%d" % step)
+            client.set_retention(dataset, 1)
+            assert set(pool.map(mark_complete, range(rank_count))) == {2 * step}
+    assert not client.list_drafts(dataset)
+
+
+def test_delayed_mark_does_not_complete_a_later_save(file_system, client, dataset, list_contents):
+    file_system.pipe({f"{dataset}/{key}": b"old" for key in "ab"})
+    client.set_retention(dataset, 1)
+    mark = client.publish(dataset, base="latest")
     file_system.pipe(f"{dataset}/a", b"new")
-    with file_system.transaction:  # As Lightning does.
-        file_system.pipe(f"{dataset}/last.ckpt", b"state")
+    with pytest.raises(tidepool.ConflictError, match="no longer the latest"):
+        mark.commit(is_partial=False)
     assert dict.fromkeys("ab", b"old") in list_contents()
