@@ -12,7 +12,7 @@ One dead node stopped every snapshot of its job, and at 16,384 hosts some node n
 | The rank builds its part and pushes both copies | Not built. It needs a push path, placement and an origin's report in the rank, and a durable save would still depend on the process |
 | **The rank attaches to a random other host's node** | Chosen. Only the staging differs: a private buffer, copied to the node and compared by one checksum. That node holds one more rank's state, and the bytes take one more hop |
 | Two sessions during the return | Rejected. A node reports urgently once all its attached ranks have saved, so an idle session would delay each snapshot by an interval. The rank returns when no save is pending |
-| Leave a silent node after 1.5 s | Rejected. A short pause would reallocate all staging memory twice. It stays 5 s, in which snapshots are skipped |
+| Leave a silent node after 1.5 s | Rejected. A short pause would reallocate all staging memory twice. It stays 5 s, in which a snapshot [waits for the node](../bugs/busy-node-skips-snapshots.md) |
 
 The save in flight at a node's death is still lost. A slow link of the origin itself still delays the snapshot.
 

@@ -8,7 +8,8 @@
 namespace tidepool {
 namespace {
 
-constexpr Duration kSilenceTimeout = 10 * kStoreStatusInterval;
+// After this silence, a transfer ends if a further candidate can replace it.
+constexpr Duration kReplacementTimeout = 10 * kStoreStatusInterval;
 // A transfer is late after this silence, or after this delay plus a multiple of the usual duration.
 constexpr Duration kHedgeDelay = 2 * kStoreStatusInterval;
 constexpr double kHedgeDurationFactor = 3;
@@ -60,7 +61,11 @@ Task<Result<std::string>> Replicator::AddCopy(const Request& request) {
       changed.NotifyAll();
     };
     const bool is_repeated = std::ranges::contains(full_nodes, member);
-    const Status status = co_await StorePiece(*member, request, is_repeated, request_transfer);
+    const auto get_silence_timeout = [&] {
+      return candidates.empty() ? kNodeSilenceTimeout : kReplacementTimeout;
+    };
+    const Status status =
+        co_await StorePiece(*member, request, is_repeated, request_transfer, get_silence_timeout);
     request_transfer();
     const auto position = std::ranges::find(receivers, member);
     if (status) {
@@ -104,7 +109,8 @@ const Member& Replicator::TakeCandidate(std::vector<const Member*>& candidates) 
 }
 
 Task<Status> Replicator::StorePiece(const Member& member, const Request& request,
-                                    bool may_use_staging_reserve, std::function<void()> on_late) {
+                                    bool may_use_staging_reserve, std::function<void()> on_late,
+                                    std::function<Duration()> get_silence_timeout) {
   // The pieces of a part share the link, so a small one can take as long as the largest.
   const auto size =
       static_cast<double>(std::max({kMinPieceSize, GetPieceSize(request.location.layout, 1),
@@ -113,7 +119,7 @@ Task<Status> Replicator::StorePiece(const Member& member, const Request& request
   ClientCall call = rpc_.StartCall(member.addresses.front(), kStorePieceMethod,
                                    {MakeStoreRequest(request, may_use_staging_reserve)});
   // Counting intervals excludes the time in which this process did not run.
-  for (Duration silence{}; silence < kSilenceTimeout;) {
+  for (Duration silence{}; silence < get_silence_timeout();) {
     const auto reply = co_await WithTimeout(clock_, kStoreStatusInterval, call.Receive());
     const Duration elapsed = clock_.Now() - start_time;
     if (reply && !*reply) {

@@ -42,7 +42,8 @@ class Replicator {
   const Member& TakeCandidate(std::vector<const Member*>& candidates);
   // `on_late` is called while the transfer needs a hedge.
   Task<Status> StorePiece(const Member& member, const Request& request,
-                          bool may_use_staging_reserve, std::function<void()> on_late);
+                          bool may_use_staging_reserve, std::function<void()> on_late,
+                          std::function<Duration()> get_silence_timeout);
 
   Clock& clock_;
   RpcClient& rpc_;

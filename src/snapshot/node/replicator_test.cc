@@ -83,6 +83,25 @@ TEST_F(ReplicatorTest, SilentHoldersAreReplacedBeforeTheyFail) {
   EXPECT_LT(ReplicatePart(), 700ms);
 }
 
+TEST_F(ReplicatorTest, WaitsForSilentHoldersThatNoNodeCanReplace) {
+  for (ScriptedHolder& holder : holders) {
+    holder.fetch_duration = 4s;
+    holder.is_silent = true;
+  }
+  EXPECT_LT(ReplicatePart(), 5s);
+}
+
+TEST_F(ReplicatorTest, FailsOnceAllHoldersHaveTimedOut) {
+  for (ScriptedHolder& holder : holders) {
+    holder.fetch_duration = 1min;
+    holder.is_silent = true;
+  }
+  const TimePoint start_time = simulator.clock().Now();
+  const Replicator::Request request{.location = {.holders = {{.host = "origin"}}}};
+  EXPECT_EQ(GetErrorCode(simulator.Run(replicator.AddCopy(request))), ErrorCode::kUnavailable);
+  EXPECT_LT(simulator.clock().Now() - start_time, 7s);
+}
+
 TEST_F(ReplicatorTest, LearnsThatAllTransfersAreSlow) {
   for (ScriptedHolder& holder : holders) holder.fetch_duration = 5s;
   EXPECT_LT(ReplicatePart(), 6s);

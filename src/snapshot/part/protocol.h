@@ -31,6 +31,8 @@ inline constexpr Method kLocatePageMethod{kSnapshotMethodBase + 7};
 
 inline constexpr Duration kAttachStatusInterval = 500ms;
 inline constexpr Duration kStoreStatusInterval = 100ms;
+// A snapshot fails after this silence of a node that it needs. A busy node's can exceed a second.
+inline constexpr Duration kNodeSilenceTimeout = 5s;
 
 // Empty without an upload. After a recovery, the same snapshot has another draft.
 inline std::string_view GetDraftAttempt(const wire::SnapshotJobT& job) {

@@ -10,10 +10,9 @@
 namespace tidepool {
 namespace {
 
-// After the first silence, the rank reports to the metadata service itself and skips snapshots.
-// After the second, it uploads its own part, and continues at another node.
+// After this silence, the rank reports to the metadata service itself. After kNodeSilenceTimeout,
+// it uploads its own part, and continues at another node.
 constexpr Duration kUnresponsiveTimeout = 3 * kAttachStatusInterval;
-constexpr Duration kSessionTimeout = 10 * kAttachStatusInterval;
 constexpr size_t kWriteConcurrency = 4;
 
 Task<Result<wire::LeaseReplyT>> ReceiveLeaseReply(ClientCall& call) {
@@ -111,7 +110,8 @@ Task<Error> NodeLink::RunSession(Address address) {
   const boost::scope::defer_guard on_exit([this] { call_.reset(); });
   const Error silence_error{ErrorCode::kUnavailable, "the node does not answer"};
   // Counting intervals excludes the time in which this process did not run.
-  for (Duration silence{}; silence < (session_id_ == 0 ? kUnresponsiveTimeout : kSessionTimeout);) {
+  for (Duration silence{};
+       silence < (session_id_ == 0 ? kUnresponsiveTimeout : kNodeSilenceTimeout);) {
     const auto message = co_await WithTimeout(core_.clock(), kAttachStatusInterval, call.Receive());
     if (GetErrorCode(message) == ErrorCode::kDeadlineExceeded) {
       silence += kAttachStatusInterval;
@@ -146,9 +146,9 @@ Task<Result<Lease>> NodeLink::TakeLease(uint64_t size) {
   // A prefetch may have been for another size, or may have failed before memory was freed.
   for (int count = 0; count < 2; ++count) {
     if (count > 0) PrefetchLease(size);
-    while (is_responsive() && (is_busy_ || session_id_ == 0)) co_await changed_.Wait();
+    while (session_id_ == 0 ? is_responsive() : is_busy_) co_await changed_.Wait();
   }
-  if (!status_) co_return std::unexpected(status_.error());
+  if (session_id_ == 0) co_return std::unexpected(status_.error());
   if (!lease_) co_return lease_;
   if (lease_->buffer_id == 0 || lease_->memory.size() < size)
     co_return MakeError(ErrorCode::kUnavailable, "an earlier save has not been submitted");

@@ -42,7 +42,8 @@ class NodeLink {
   void SendReport(bool is_urgent);
 
   void PrefetchLease(uint64_t size);
-  // One lease is taken at a time. It must be passed to one of the next two methods.
+  // One lease is taken at a time. It must be passed to one of the next two methods. A silent node
+  // causes no error while its session lasts.
   Task<Result<Lease>> TakeLease(uint64_t size);
   void ReturnLease(Lease lease);
   // Returns once the node has the part.

@@ -81,7 +81,9 @@ def save(jobs, step, **options):
 
     def save_and_wait(rank, job):
         save_rank(rank, job, step, **options)
-        return job.wait_for_snapshot(timeout=60).snapshot_step
+        status = job.wait_for_snapshot(timeout=60)
+        print(f"step {step}, rank {rank}: {status}")  # A failure's report then has the skip_reason.
+        return status.snapshot_step
 
     (snapshot_step,) = set(run_on_ranks(save_and_wait, jobs))
     return snapshot_step
