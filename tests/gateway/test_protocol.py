@@ -9,6 +9,7 @@ import pytest
 from botocore.exceptions import ClientError
 
 from tests.support.cluster import fetch_response, wait_until
+from tests.support.etcd import start_without_elections
 from tests.support.servers import run_server
 from tests.support.trees import MIB, make_bytes
 
@@ -262,7 +263,7 @@ def test_open_version_is_served_while_other_requests_wait_for_metadata(start_clu
 
 
 def test_cached_object_is_served_while_other_requests_wait_for_the_source(start_cluster):
-    cluster = start_cluster(host_count=1)
+    cluster = start_without_elections(start_cluster, host_count=1)
     cluster.publish("uncached", {f"key-{index}": b"uncached" for index in range(3000)})
     cluster.publish("cached", {"key": b"cached"})
     with (

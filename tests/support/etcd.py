@@ -1,6 +1,8 @@
 """Inspects and administers the etcd members of a `tidepool up` cluster."""
 
+import itertools
 import json
+import re
 import subprocess
 
 from tests.support.cluster import wait_until
@@ -33,3 +35,29 @@ def find_leader(cluster):
 
 def get_revision(cluster):
     return get_member_status(wait_until(lambda: find_leader(cluster)))["header"]["revision"]
+
+
+def start_without_elections(start_cluster, *arguments, **options):
+    """Starts a cluster with one etcd member, for a test that opens versions without the source.
+
+    After an election, which any stall of 0.5 s can cause, opens wait for the source. Returns once
+    each metadata node has compared the catalog with the source.
+    """
+    cluster = start_cluster(*arguments, "--only", "source", **options)
+    member, *other_members = cluster.get_processes("etcd")
+    settings = json.loads(member.config_file.read_text())
+    settings["initial-cluster"] = f"{member.name}={settings['initial-advertise-peer-urls']}"
+    member.config_file.write_text(json.dumps(settings))
+    for node, other in itertools.product(cluster.get_processes("meta"), other_members):
+        node.config_file.write_text(
+            node.config_file.read_text().replace(f", '{other.address}'", "")
+        )
+    cluster.start(
+        "--only", ",".join(cluster.processes.keys() - {other.name for other in other_members})
+    )
+    for node in cluster.get_processes("meta"):
+        config = node.directory / "client.toml"
+        setting = f"metadata = ['{node.address}']"
+        config.write_text(re.sub(r"(?m)^metadata = .*", setting, cluster.client_config.read_text()))
+        cluster.run("ls", "--config", config)
+    return cluster

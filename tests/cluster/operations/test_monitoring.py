@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.cluster import send_http_request, wait_until
+from tests.support.etcd import start_without_elections
 from tests.support.trees import MIB, make_bytes
 
 DEPLOY_DIRECTORY = Path(__file__).parents[3] / "deploy"
@@ -89,7 +90,7 @@ def test_alerts_fire_on_faults_only():
 
 @requires_prometheus
 def test_dashboard_and_alerts_use_metrics_that_prometheus_scrapes(start_cluster, tmp_path):
-    cluster = start_cluster("--secure", host_count=1)
+    cluster = start_without_elections(start_cluster, "--secure", host_count=1)
     panels = json.loads((DEPLOY_DIRECTORY / "grafana/dashboard.json").read_text())["panels"]
     expressions = [target["expr"] for panel in panels for target in panel["targets"]]
     expressions += re.findall(
@@ -134,7 +135,7 @@ def test_top_names_the_peer_that_stalled_reads_after_it_has_resumed(start_cluste
 
 
 def test_top_names_the_source_while_reads_wait_for_it(start_cluster):
-    cluster = start_cluster(host_count=2)
+    cluster = start_without_elections(start_cluster, host_count=2)
     cluster.publish("tokens", {"key": b"value"})
     cluster.run("ls", "tokens")
     cluster.processes["source"].pause()

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 import tidepool
+from tests.support.etcd import start_without_elections
 from tests.support.trees import KIB, MIB, make_bytes, read_tree, write_tree
 
 SHARD = make_bytes(5 * MIB + 17)
@@ -170,7 +171,7 @@ def test_client_learns_the_name_of_its_node(cluster, tokens, tmp_path):
 
 
 def test_warm_data_is_read_without_the_source(start_cluster):
-    cluster = start_cluster()
+    cluster = start_without_elections(start_cluster)
     cluster.publish("tokens", {"shard": SHARD})
     assert cluster.run_json("warm", "tokens")["total_bytes"] == len(SHARD)
     cluster.processes["source"].kill()

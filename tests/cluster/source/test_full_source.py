@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 import tidepool
-from tests.support.cluster import wait_until
+from tests.support.cluster import WITHOUT_BACKGROUND_COLLECTION, wait_until
 
 UNSHARE = ["unshare", "--mount", "--map-root-user"]
 
@@ -32,7 +32,9 @@ def run_on_tmpfs(server, directory, mount_options, setup_command="true"):
 
 
 def test_source_without_inodes_is_freed_by_a_deletion(start_cluster):
-    cluster = start_cluster("--set=all.source.retry_timeout=2s", host_count=0)
+    cluster = start_cluster(
+        WITHOUT_BACKGROUND_COLLECTION, "--set=all.source.retry_timeout=2s", host_count=0
+    )
     client = tidepool.Client(cluster.client_config)
     cluster.publish("tokens", {"shard": b"content"})
     server = cluster.processes["source"]

@@ -7,6 +7,7 @@ import pytest
 
 import tidepool
 from tests.support.cluster import wait_until
+from tests.support.etcd import start_without_elections
 from tests.support.minio import ACCESS_KEY, SECRET_KEY
 from tests.support.trees import KIB, MIB, make_bytes, write_tree
 
@@ -14,7 +15,7 @@ CONTENT = make_bytes(12 * MIB)
 
 
 def test_refusals_delay_reads_and_fail_publishes_retryably(start_cluster, tmp_path):
-    cluster = start_cluster("--set", 'client.source.retry_timeout="1s"')
+    cluster = start_without_elections(start_cluster, "--set", 'client.source.retry_timeout="1s"')
     cluster.publish("tokens", {"shard": CONTENT})
     cluster.set_source_limits("error_fraction = 1")
     reader = cluster.spawn("cat", "tokens/shard")
@@ -30,7 +31,7 @@ def test_refusals_delay_reads_and_fail_publishes_retryably(start_cluster, tmp_pa
 
 @pytest.mark.parametrize(("interrupt", "restore"), [("kill", "start"), ("pause", "resume")])
 def test_a_read_waits_for_a_stopped_source(start_cluster, interrupt, restore):
-    cluster = start_cluster()
+    cluster = start_without_elections(start_cluster)
     cluster.publish("tokens", {"shard": CONTENT})
     source = cluster.processes["source"]
     getattr(source, interrupt)()
@@ -107,7 +108,7 @@ def test_prefetches_that_wait_for_a_stopped_source_do_not_block_cached_ones(
 
 
 def test_a_reader_keeps_its_handshake_with_a_paused_source(start_cluster):
-    cluster = start_cluster("--secure")
+    cluster = start_without_elections(start_cluster, "--secure")
     cluster.publish("tokens", {"shard": CONTENT})
     source = cluster.processes["source"]
     source.pause()

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.support.cluster import send_http_request, wait_until
-from tests.support.etcd import run_etcdctl
+from tests.support.etcd import run_etcdctl, start_without_elections
 
 
 @pytest.mark.parametrize(
@@ -28,7 +28,7 @@ from tests.support.etcd import run_etcdctl
     ],
 )
 def test_version_opens_while_the_source_refuses_requests(start_cluster, is_node_running):
-    cluster = start_cluster(host_count=1)
+    cluster = start_without_elections(start_cluster, host_count=1)
     cluster.publish("tokens", {"key": b"value"})
     cluster.run("cat", "tokens/key")
     if not is_node_running:

@@ -4,17 +4,18 @@ import subprocess
 import sys
 
 from tests.support.cluster import WITH_SHORT_LEASE, wait_until
+from tests.support.etcd import start_without_elections
 
 TIMEOUT_SECONDS = 60
 
 
 def test_open_by_number_needs_no_lease(start_cluster, tmp_path):
-    cluster = start_cluster(WITH_SHORT_LEASE, "--set=client.metadata_timeout=3s", host_count=1)
+    cluster = start_without_elections(
+        start_cluster, WITH_SHORT_LEASE, "--set=client.metadata_timeout=3s", host_count=1
+    )
     cluster.publish("tokens", {"shard": b"1"})
     cluster.run("cat", "tokens/shard", host=0)
-    for node in cluster.get_processes("meta"):  # Each compares the dataset with the source once.
-        (config := tmp_path / "node.toml").write_text(f"metadata = ['{node.address}']")
-        cluster.run("ls", "tokens", "--versions", "--config", config)
+    config = tmp_path / "client.toml"
     settings = cluster.get_client_config(0).read_text().splitlines()
     other_settings = [line for line in settings if not line.startswith("metadata_timeout")]
     config.write_text("\n".join([f'metadata_timeout = "{10 * TIMEOUT_SECONDS}s"', *other_settings]))
