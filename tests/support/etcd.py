@@ -38,10 +38,10 @@ def get_revision(cluster):
 
 
 def start_without_elections(start_cluster, *arguments, **options):
-    """Starts a cluster with one etcd member, for a test that opens versions without the source.
+    """Starts a cluster with one etcd member, and returns once its catalog matches the source.
 
-    After an election, which any stall of 0.5 s can cause, opens wait for the source. Returns once
-    each metadata node has compared the catalog with the source.
+    Otherwise any stall of 0.5 s can cause an election, after which opens wait for a stopped source
+    and a host that has just died is awaited.
     """
     cluster = start_cluster(*arguments, "--only", "source", **options)
     member, *other_members = cluster.get_processes("etcd")

@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from tests.support.cluster import WITH_SHORT_LEASE, WITHOUT_BACKGROUND_COLLECTION, wait_until
+from tests.support.etcd import find_leader, start_without_elections
 from tests.support.trees import MIB, make_bytes
 
 CONTENT = make_bytes(2 * MIB)
@@ -74,7 +75,7 @@ def test_pin_commands_apply_only_to_the_given_version(cluster, dataset, version)
     assert cluster.run_json("pin", "release", dataset, "run")["version"] == 1
 
 
-def create_stale_pin(cluster):
+def create_stale_pin(cluster, after_kill=lambda: None):
     """Kills host-1 while a reader has a pin through it, and returns that pin once it is stale."""
     cluster.publish("model", {"weights": CONTENT})
     config = cluster.get_client_config(1)
@@ -90,19 +91,31 @@ def create_stale_pin(cluster):
         return True
 
     wait_until(kill_host_with_pin)
+    after_kill()
     (pin,) = wait_until(lambda: cluster.run_json("pin", "list", "--stale"))
     return pin
 
 
 def test_pin_of_a_lost_host_is_stale_until_an_operator_releases_it(start_cluster):
-    cluster = start_cluster(host_count=2)
+    cluster = start_without_elections(start_cluster, host_count=2)
     assert create_stale_pin(cluster)["held_bytes"] == len(CONTENT)
     cluster.run("pin", "release", "--host", "host-1")
     assert cluster.run_json("pin", "list") == []
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the release of an awaited host only ends the wait"
+)
+def test_pin_of_a_host_that_was_lost_just_before_an_election_is_released(start_cluster):
+    # The service cannot find the host idle before the election.
+    cluster = start_cluster("--set=meta.absence_timeout=20s", host_count=2)
+    create_stale_pin(cluster, after_kill=lambda: wait_until(lambda: find_leader(cluster)).kill())
+    cluster.run("pin", "release", "--host", "host-1")
+    assert cluster.run_json("pin", "list") == []
+
+
 def test_host_release_requires_every_configured_metadata_node(start_cluster, tmp_path):
-    cluster = start_cluster(host_count=2)
+    cluster = start_without_elections(start_cluster, host_count=2)
     pin = create_stale_pin(cluster)
     running, stopped = cluster.get_processes("meta")
     stopped.kill()
