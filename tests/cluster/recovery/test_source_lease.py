@@ -7,7 +7,7 @@ import pytest
 
 import tidepool
 from tests.support.cluster import WITH_SHORT_LEASE, wait_until
-from tests.support.etcd import find_leader
+from tests.support.etcd import find_leader, start_without_elections
 from tests.support.s3_proxy import create_public_bucket, run_s3_proxy
 from tests.support.trees import MIB, make_bytes
 
@@ -36,7 +36,7 @@ def test_isolated_cluster_serves_no_stale_latest_after_a_takeover(start_cluster,
 
 
 def test_outage_of_the_source_stops_only_latest_and_listings(start_cluster):
-    cluster = start_cluster(WITH_SHORT_LEASE, SHORT_TIMEOUT, host_count=1)
+    cluster = start_without_elections(start_cluster, WITH_SHORT_LEASE, SHORT_TIMEOUT, host_count=1)
     cluster.publish("tokens", {"shard": b"1"})
     client = tidepool.Client(cluster.get_client_config(0))
     client.open("tokens", pin="run").close()

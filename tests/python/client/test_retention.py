@@ -144,13 +144,17 @@ def test_missing_dataset_cannot_be_marked(client, cluster, dataset):
 
 @pytest.mark.filterwarnings("ignore:torch.distributed is")
 @pytest.mark.parametrize("retain_count", [1, 2])
-def test_distributed_checkpoints_by_url_are_freed(file_system, client, dataset, retain_count):
+def test_distributed_checkpoints_by_url_are_freed(
+    file_system, cluster, client, dataset, retain_count
+):
     file_system.touch(f"{dataset}/README")
-    client.set_retention(dataset, retain_count)
     for step in range(5):
         dcp.save({"weight": torch.full((2,), step)}, checkpoint_id=f"tidepool://{dataset}/{step}")
         if step:
             file_system.rm(f"{dataset}/{step - 1}", recursive=True)
+        else:
+            first_blobs = cluster.list_blobs(dataset)
+            client.set_retention(dataset, retain_count)
     steps = {
         int(path.split("/")[1])
         for info in client.list_versions(dataset)
@@ -158,7 +162,8 @@ def test_distributed_checkpoints_by_url_are_freed(file_system, client, dataset, 
     }
     # A complete version still has the directory that is removed after it.
     assert steps == set(range(4 - retain_count, 5))
-    assert client.collect_garbage().freed_bytes > 0
+    client.collect_garbage()  # Its report omits what a background collection has freed.
+    assert not all(blob.exists() for blob in first_blobs)
 
 
 def save_checkpoint(file_system, dataset, step):
