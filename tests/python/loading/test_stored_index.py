@@ -183,7 +183,6 @@ def test_equal_command_that_finishes_second_returns_the_same_version(publish_obj
     assert read_numbers(results[0].path) == list(range(120))
 
 
-@pytest.mark.xfail(strict=True, raises=tidepool.ConflictError, reason="both commit the same parts")
 def test_equal_command_that_commits_its_progress_second_succeeds(
     publish_objects, dataset, monkeypatch
 ):
@@ -199,3 +198,63 @@ def test_equal_command_that_commits_its_progress_second_succeeds(
 
     monkeypatch.setattr(tidepool.Draft, "commit", commit_after_other_build)
     assert read_numbers(build_index(dataset, "mds").path) == list(range(120))
+
+
+def start_save(client, dataset):
+    with client.publish(dataset, base="latest") as draft:
+        draft.write("table", b"new")
+        draft.commit(is_partial=True)
+
+
+def run_before_root(monkeypatch, function):
+    write = tidepool.Draft.write
+
+    def write_after_function(draft, key, data):
+        monkeypatch.setattr(tidepool.Draft, "write", write)
+        function()
+        write(draft, key, data)
+
+    monkeypatch.setattr(tidepool.Draft, "write", write_after_function)
+
+
+@pytest.mark.parametrize("worker_count", [1, 2])
+@pytest.mark.parametrize("is_concurrent", [False, True])
+def test_index_does_not_complete_an_unfinished_save(
+    publish_objects, client, dataset, monkeypatch, worker_count, is_concurrent
+):
+    publish_objects(OBJECTS | {"table": b"old"})
+    client.set_retention(dataset, 1)
+    if is_concurrent:
+        run_before_root(monkeypatch, lambda: start_save(client, dataset))
+    else:
+        start_save(client, dataset)
+    for index in range(worker_count):
+        info = build_index(
+            dataset, "mds", prefix="0", worker_index=index, worker_count=worker_count
+        )
+    assert info.is_partial
+    assert read_numbers(info.path, prefix="0") == list(range(120))
+    assert client.open(info.path).read("table") == b"new"
+    assert client.open(f"{dataset}@1").read("table") == b"old"
+
+
+@pytest.mark.parametrize("is_before_root", [False, True])
+def test_parts_that_another_publish_removes_are_scanned_again(
+    publish_objects, dataset, monkeypatch, is_before_root
+):
+    monkeypatch.setattr(_indexing, "_MIN_COMMIT_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(_indexing, "_COMMIT_INTERVAL_FRACTION", 0)
+    monkeypatch.setattr(_indexing, "_MIN_PART_SIZE", 4000)
+    publish_objects(OBJECTS)
+    replacements = []
+
+    def replace_dataset(_size=None):
+        replacements[:] = replacements or [publish_objects(OBJECTS | {"README": b"1"})]
+
+    if is_before_root:
+        run_before_root(monkeypatch, replace_dataset)
+    options = {} if is_before_root else {"on_progress": replace_dataset}
+    info = build_index(dataset, "mds", prefix="0", **options)
+    assert info.number > replacements[0].number
+    assert not info.is_partial
+    assert read_numbers(info.path, prefix="0") == list(range(120))

@@ -52,6 +52,7 @@ _MAX_MEAN_OBJECT_COUNT = 4096  # Of a part.
 # Each commit is a version, so a long run commits after each tenth of its time so far.
 _MIN_COMMIT_INTERVAL_SECONDS = 30.0
 _COMMIT_INTERVAL_FRACTION = 0.1
+_MAX_ATTEMPT_COUNT = 8  # An attempt ends at a conflict with another commit.
 _DRAFT_PREFIX = "tidepool-index-"
 _NO_LAYOUT = {"layout": None, "layout_key": None}
 _DOCUMENTATION_PATTERNS = (
@@ -273,15 +274,19 @@ class _Builder:
         self._draft, self._commit_time = None, time.monotonic()
 
     def commit_root(
-        self, parts: list[tuple[bytes, int]], description: dict[str, Any]
+        self, parts: list[tuple[bytes, int]], description: dict[str, Any], own_keys: set[str]
     ) -> VersionInfo | None:
-        """Commit the root and remove unused parts. Return None if another worker's are missing."""
+        """Commit the root and remove unused parts. Return None if another worker's are missing.
+
+        `own_keys` are the parts that no other worker will write.
+        """
         client, dataset = self._version.client, self._version.dataset
         keys = [self.get_part_key(digest) for digest, _ in parts]
         root_key = self._directory + "root"
         with self._draft.preview() if self._draft else client.open(dataset) as current:
-            self._require_content(current, description["content"])
-            stored_keys = set(current.list_keys(self._directory))
+            stored_keys = self.list_stored_keys(current, description["content"])
+            if not stored_keys >= own_keys:
+                raise ConflictError(f"another commit has removed parts of {self._directory!r}")
             if not stored_keys.issuperset(keys):
                 return None
             items = list(self._executor.map(functools.partial(_read_description, current), keys))
@@ -296,17 +301,38 @@ class _Builder:
             if not self._draft and root_key in stored_keys and current.read(root_key) == root:
                 return current.info
         draft = self._open_draft()
+        # The commit's expectations refer to the draft's base, which only its preview shows.
+        with draft.preview() as base:
+            if self.list_stored_keys(base, description["content"]) != stored_keys:
+                raise ConflictError(f"another commit has changed {self._directory!r}")
+            is_complete = self._has_only_partial_progress(base)
+        draft.expect_unchanged(prefixes=[""] if is_complete else [self._prefix, self._directory])
         draft.write(root_key, root)
         for key in stored_keys - {root_key, *keys}:
-            with contextlib.suppress(NotFoundError):  # Another worker has finished too.
-                draft.remove(key)
-        versions = client.list_versions(dataset)
-        others = [item for item in versions if not item.draft.startswith(_DRAFT_PREFIX)]
-        info = draft.commit(is_partial=bool(others) and others[-1].is_partial)
+            draft.remove(key)
+        info = draft.commit(is_partial=False if is_complete else None)
         self._draft = None
-        with client.open(info.path) as published:
-            self._require_content(published, description["content"])
         return info
+
+    def list_stored_keys(self, version: Version, fingerprint: str) -> set[str]:
+        """Return the index's keys in `version`, whose prefix must still have `fingerprint`."""
+        if summarize_prefix(version, self._prefix).fingerprint != fingerprint:
+            raise ConflictError(
+                f"the objects of prefix {self._prefix!r} have changed since "
+                f"{self._version.info.path}, which was indexed: build the index again"
+            )
+        return set(version.list_keys(self._directory))
+
+    def _has_only_partial_progress(self, base: Version) -> bool:
+        """Whether `latest` is partial, but `base` differs from a complete one only in indexes."""
+        versions = base.client.list_versions(self._version.dataset)
+        complete_paths = [item.path for item in versions if not item.is_partial]
+        if not complete_paths or not versions[-1].is_partial:
+            return False
+        with contextlib.suppress(NotFoundError), base.client.open(complete_paths[-1]) as complete:
+            fingerprints = {summarize_prefix(item, "").fingerprint for item in (complete, base)}
+            return len(fingerprints) == 1
+        return False
 
     def _open_draft(self) -> Draft:
         if not self._draft:
@@ -315,13 +341,6 @@ class _Builder:
                 self._version.dataset, draft=name, base="latest"
             )
         return self._draft
-
-    def _require_content(self, version: Version, fingerprint: str) -> None:
-        if summarize_prefix(version, self._prefix).fingerprint != fingerprint:
-            raise ConflictError(
-                f"the objects of prefix {self._prefix!r} have changed since "
-                f"{self._version.info.path}, which was indexed: build the index again"
-            )
 
 
 def build_index(
@@ -372,31 +391,42 @@ def build_index(
                 exclude = _read_description(version, root_key).get("exclude")
         patterns = [exclude] if isinstance(exclude, str) else list(exclude or ())
         content = summarize_prefix(version, prefix)
-        planner = _Planner(version, prefix, FORMATS[format], patterns)
-        missing_parts = (
-            part
-            for part in planner.iterate_parts(content.byte_count)
-            if int.from_bytes(part.digest) % worker_count == worker_index
-            and builder.get_part_key(part.digest) not in version
-        )
-        builder.write_parts(missing_parts, on_progress)
-        if not planner.shard_count:
-            raise NotFoundError(
-                f"prefix {prefix!r} of {version.info.path} has no {FORMATS[format].extension} shard"
-            )
-        description = {
-            "version": FORMAT_VERSION,
-            "format": format,
-            "exclude": patterns,
-            "content": content.fingerprint,
-            "shards": planner.shard_digest.hexdigest(),
-        }
-        if worker_count > 1:  # The worker that commits last then sees all parts.
-            builder.commit_parts()
-        try:
-            return builder.commit_root(planner.parts, description)
-        except ConflictError:  # Another process may have committed the same index.
+
+        def attempt_build(stored_keys: set[str]) -> VersionInfo | None:
+            planner = _Planner(version, prefix, FORMATS[format], patterns)
+            own_keys: set[str] = set()
+
+            def iterate_missing_parts() -> Iterator[_Part]:
+                for part in planner.iterate_parts(content.byte_count):
+                    if int.from_bytes(part.digest) % worker_count == worker_index:
+                        own_keys.add(key := builder.get_part_key(part.digest))
+                        if key not in stored_keys:
+                            yield part
+
+            builder.write_parts(iterate_missing_parts(), on_progress)
+            if not planner.shard_count:
+                raise NotFoundError(
+                    f"prefix {prefix!r} of {version.info.path} has no "
+                    f"{FORMATS[format].extension} shard"
+                )
+            description = {
+                "version": FORMAT_VERSION,
+                "format": format,
+                "exclude": patterns,
+                "content": content.fingerprint,
+                "shards": planner.shard_digest.hexdigest(),
+            }
+            # The worker that commits last then sees all parts. A root on a partial version may
+            # conflict with any other commit, which must not discard a long scan.
+            if worker_count > 1 or version.client.list_versions(dataset)[-1].is_partial:
+                builder.commit_parts()
+            return builder.commit_root(planner.parts, description, own_keys)
+
+        stored_keys = set(version.list_keys(get_index_directory(prefix)))
+        for _ in range(_MAX_ATTEMPT_COUNT - 1):
+            with contextlib.suppress(ConflictError):
+                return attempt_build(stored_keys)
             builder.abort_draft()
-            if (info := builder.commit_root(planner.parts, description)) or worker_count > 1:
-                return info
-            raise
+            with version.client.open(dataset) as latest:
+                stored_keys = builder.list_stored_keys(latest, content.fingerprint)
+        return attempt_build(stored_keys)
