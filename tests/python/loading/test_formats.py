@@ -230,6 +230,8 @@ MDS_INDEX = {"index.json": formats.encode_mds_index(MDS_SHARDS)}
         ("mds", MDS_SHARDS | {"a/2.mds": MDS_SHARDS["000.mds"]} | MDS_INDEX, "not list.*a/2.mds"),
         ("tar", {"license_plates-1.tgz": b"1"}, "is no tar shard"),
         ("tar", {"_1.tgz": b"1"}, "is no tar shard"),
+        ("mds", MDS_SHARDS | {"_unknown/2.mds.zstd": b"1"}, "'_unknown/2.mds.zstd' is no mds"),
+        ("mds", MDS_SHARDS | {".more/2.tgz": b"1"}, "'.more/2.tgz' is no mds"),
         ("parquet", {"_tmp.parquet": b"1"}, "starts with"),
         ("parquet", {"_delta_log/0.json": b"1"}, "Delta table"),
         ("tar", {"README.md": b"text"}, r"has no \.tar shard"),

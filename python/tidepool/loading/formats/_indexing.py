@@ -55,6 +55,7 @@ _COMMIT_INTERVAL_FRACTION = 0.1
 _MAX_ATTEMPT_COUNT = 8  # An attempt ends at a conflict with another commit.
 _DRAFT_PREFIX = "tidepool-index-"
 _NO_LAYOUT = {"layout": None, "layout_key": None}
+_CACHE_RECORD_SUFFIXES = (".lock", ".metadata", "cachedir.tag")  # As in .cache/huggingface/.
 _DOCUMENTATION_PATTERNS = (
     *("readme", "readme.txt", "license", "license.txt", "*.md", "*.json", ".git*", ".ds_store"),
     *("_success", "_metadata", "_common_metadata", "_committed_*", "_started_*"),
@@ -158,7 +159,10 @@ class _Planner:
                     "exclude, rename it, or select that directory with prefix"
                 )
             return True
-        if is_hidden or name.endswith(".crc") or not (name or item.size):
+        is_cache_record = is_hidden and name.endswith(_CACHE_RECORD_SUFFIXES)
+        if is_cache_record or ".git" in directories or name.endswith(".crc"):
+            return False
+        if not (name or item.size):  # A directory marker.
             return False
         with _name_object(item, self._format):
             if self._format.verify_sidecar(self._version, item):
