@@ -258,3 +258,11 @@ def test_parts_that_another_publish_removes_are_scanned_again(
     assert info.number > replacements[0].number
     assert not info.is_partial
     assert read_numbers(info.path, prefix="0") == list(range(120))
+
+
+@pytest.mark.parametrize("prefix", ["a" * 248, "a" * 249, ("語" * 60 + "/") * 3], ids=len)
+def test_version_with_the_index_of_a_long_prefix_can_be_downloaded(publish_indexed, prefix):
+    version = publish_indexed({f"{prefix}.mds": OBJECTS["000.mds"]}, "mds", prefix=prefix)
+    assert read_numbers(version, prefix=prefix) == [0, 1, 2]
+    with tidepool.open_directory(version) as directory:
+        assert (directory / f"{prefix}.mds").read_bytes() == OBJECTS["000.mds"]

@@ -4,6 +4,7 @@ It is two tables of 16-byte rows that are divided among part objects. A reader k
 which has a row for each part, and reads the rows that it needs like any other bytes.
 """
 
+import hashlib
 import json
 import shlex
 import urllib.parse
@@ -23,6 +24,7 @@ type Integers = npt.NDArray[np.int64]
 type Rows = npt.NDArray[np.void]
 
 FORMAT_VERSION = 1
+_MAX_FILE_NAME_LENGTH = 255  # A download creates the index's directory.
 ROW_SIZE = 16
 # A record is a document, a sample or a row group. `object` counts the objects of its part.
 RECORD_DTYPE = np.dtype([("offset", "<u8"), ("size", "<u4"), ("object", "<u4")])
@@ -48,8 +50,10 @@ def summarize_prefix(version: Version, prefix: str) -> PrefixContent:
 
 
 def get_index_directory(prefix: str) -> str:
-    name = urllib.parse.quote(prefix, safe="", errors="surrogateescape")
-    return f"{_native.INDEX_KEY_PREFIX}prefix={name}/"
+    name = "prefix=" + urllib.parse.quote(prefix, safe="", errors="surrogateescape")
+    if len(name) > _MAX_FILE_NAME_LENGTH:
+        name = "prefix-sha256=" + hashlib.sha256(name.encode()).hexdigest()
+    return f"{_native.INDEX_KEY_PREFIX}{name}/"
 
 
 def encode_table(rows: bytes, description: dict[str, Any]) -> bytes:
@@ -81,7 +85,8 @@ def select_subranges(
 
 
 def _list_indexed_prefixes(version: Version) -> Iterator[str]:
-    page = next(version.list_pages(_native.INDEX_KEY_PREFIX, delimiter="/", page_size=10))
+    key_prefix = f"{_native.INDEX_KEY_PREFIX}prefix="
+    page = next(version.list_pages(key_prefix, delimiter="/", page_size=10))
     for directory in page.common_prefixes:
         if f"{directory}root" in version:
             yield urllib.parse.unquote(directory.partition("=")[2][:-1], errors="surrogateescape")
