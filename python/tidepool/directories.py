@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import stat
 from collections import deque
@@ -23,7 +24,7 @@ _THREAD_COUNT = 8
 _BATCH_SIZE = 8 << 20
 _MAX_BATCH_PIECE_COUNT = 256
 _ORBAX_TEMPORARY_SUFFIX = ".orbax-checkpoint-tmp"  # Orbax renames a directory once it is complete.
-_WAIT_REMEDY = "wait for the writer, and close its files, before the end of the block"
+_WAIT_REMEDY = "wait for the writer, and close and unmap its files, before the end of the block"
 
 
 def _stat_entries(directory: Path) -> dict[str, tuple[int, int, int, int]]:
@@ -46,21 +47,31 @@ def _stat_entries(directory: Path) -> dict[str, tuple[int, int, int, int]]:
     return entries
 
 
+def _list_writable_descriptors(process: str, paths: Container[str]) -> Iterator[str]:
+    for link in [entry.path for entry in os.scandir(f"/proc/{process}/fd")]:
+        with contextlib.suppress(OSError):  # It was closed.
+            target = os.readlink(link)  # noqa: PTH115
+            if target in paths and os.lstat(link).st_mode & stat.S_IWUSR:
+                yield target
+
+
+def _list_writable_mappings(process: str, paths: Container[str]) -> Iterator[str]:
+    maps = Path(f"/proc/{process}/maps").read_bytes()
+    for name in re.findall(rb"^\S+ .w.s \S+ \S+ \S+ +(/.*)", maps, re.MULTILINE):
+        if (target := os.fsdecode(name.replace(b"\\012", b"\n"))) in paths:
+            yield target
+
+
 def _refuse_open_files(paths: Container[str]) -> None:
-    """Raise if an inspectable process has one of `paths` open for writing."""
+    """Raise if an inspectable process has one of `paths` open or mapped for writing."""
     for process in filter(str.isdecimal, os.listdir("/proc")):  # noqa: PTH208
-        try:
-            links = [entry.path for entry in os.scandir(f"/proc/{process}/fd")]
-        except OSError:
-            continue
-        for link in links:
-            try:
-                target = os.readlink(link)  # noqa: PTH115
-                is_written = target in paths and os.lstat(link).st_mode & stat.S_IWUSR
-            except OSError:
-                continue
-            if is_written and os.path.lexists(target):
-                raise ConflictError(f"process {process} still writes {target!r}: {_WAIT_REMEDY}")
+        targets: list[str] = []
+        with contextlib.suppress(OSError):
+            # A writer maps a file before it closes the descriptor.
+            targets += _list_writable_descriptors(process, paths)
+            targets += _list_writable_mappings(process, paths)
+        if target := next(filter(os.path.lexists, targets), None):
+            raise ConflictError(f"process {process} still writes {target!r}: {_WAIT_REMEDY}")
 
 
 def _add_directory(draft: Draft, directory: Path) -> None:

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+import torch
 
 import tidepool
 from tests.support.documentation import extract_example
@@ -238,3 +239,16 @@ def test_idle_background_writer_does_not_leave_an_incomplete_version(dataset, pa
             may_continue.set()
     with tidepool.open_directory(dataset) as directory:
         assert read_tree(directory) == {"first": b"1", "second": b"2"}
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_file_is_refused_while_a_mapping_can_change_it(dataset, parent, is_shared):
+    refusal = pytest.raises(tidepool.ConflictError, match="still writes")
+    with (
+        refusal if is_shared else contextlib.nullcontext(),
+        tidepool.publish_directory(dataset) as directory,
+    ):
+        (path := directory / "ü weights").write_bytes(bytes(8))
+        weights = torch.from_file(str(path), shared=is_shared, size=8, dtype=torch.uint8)
+        weights[:4] = 1
+    assert path.exists() == is_shared
