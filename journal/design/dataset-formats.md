@@ -61,7 +61,7 @@ Indexing tar shards took 1,459 to 1,800 MiB for each CPU second of the indexing 
 
 | Change | Result, on a busy machine |
 |---|---|
-| A mixture calls its indexed datasets in threads | 200 cold Megatron datasets at 20 ms: the first batch in 1.3 and 1.6 s instead of 12.2 and 12.8, and later waits under 0.03 s instead of up to 2.1. A batch of 64 from about 55 datasets costs 65 ms of CPU time instead of 37 |
+| A mixture reads its indexed datasets in threads, and now [decodes in one](../bugs/mixture-decodes-in-several-threads.md) | 200 cold Megatron datasets at 20 ms: the first batch in 1.3 and 1.6 s instead of 12.2 and 12.8, and later waits under 0.03 s instead of up to 2.1. A batch of 64 from about 55 datasets costs 65 ms of CPU time instead of 37 |
 | A worker sends the lengths of the pieces, and the training process fills the positions | Megatron through PyTorch, warm: 0.94 and 1.04 of the memory map, from 0.60 and 0.89 |
 | The NumPy loader starts its next read in another thread | Before, it stalled 0.26 to 0.6% with `shuffle="streams"`. The table's runs differ in the shuffle and the machine too, so this gain is not isolated |
 | A worker sends tar samples in shared memory instead of its pipe | Removed: 1.27 and 1.37 of WebDataset when cold, from 1.27 and 1.33. I had guessed that the pipe's copies were the limit |

@@ -23,8 +23,9 @@ def _call_datasets[Result](
     calls: list[tuple[ResumableDataset[Any], Callable[[], Result]]],
 ) -> list[Result]:
     """Return the result of each dataset's call. Those that wait for an index run concurrently."""
-    results = iter(run_calls([call for dataset, call in calls if dataset._has_dependent_reads]))
-    return [next(results) if dataset._has_dependent_reads else call() for dataset, call in calls]
+    results = iter([call() for dataset, call in calls if not dataset._has_dependent_reads])
+    concurrent = iter(run_calls([call for dataset, call in calls if dataset._has_dependent_reads]))
+    return [next(concurrent if dataset._has_dependent_reads else results) for dataset, _ in calls]
 
 
 class MixtureDataset[Sample](OrderedDataset[Sample]):
@@ -87,10 +88,12 @@ class MixtureDataset[Sample](OrderedDataset[Sample]):
 
     def read_samples(self, indexes: Indexes) -> list[Sample]:
         parts = list(self._split_indexes(indexes))
-        results = _call_datasets([(item, item._start_reading(own)) for item, _, own in parts])
+        decoders = _call_datasets(
+            [(item, functools.partial(item._start_reading, own)) for item, _, own in parts]
+        )
         samples: dict[int, Sample] = {}
-        for (_, elements, _), result in zip(parts, results, strict=True):
-            samples.update(zip(elements, result, strict=True))
+        for (_, elements, _), decode in zip(parts, decoders, strict=True):
+            samples.update(zip(elements, decode(), strict=True))
         return [samples[element] for element in range(len(indexes))]
 
     def announce_samples(self, indexes: Indexes, needed_in: float) -> None:

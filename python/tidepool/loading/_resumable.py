@@ -329,6 +329,10 @@ class ResumableDataset[Sample](OrderedDataset[Sample]):
         """Return the sample whose bytes are `data`. Both are lists if `locate_sample` gave one."""
 
     def read_samples(self, indexes: Indexes) -> list[Sample]:
+        return self._fetch_samples(indexes)()
+
+    def _fetch_samples(self, indexes: Indexes) -> Callable[[], list[Sample]]:
+        """Read the bytes of `indexes`, and return a function that decodes them."""
         locations = self._locate_samples(indexes)
         contents: list[Any] = []
         for group in itertools.batched(locations, self._concurrency or len(locations) or 1):
@@ -337,7 +341,7 @@ class ResumableDataset[Sample](OrderedDataset[Sample]):
                 [next(parts) for _ in location] if _is_range_list(location) else next(parts)
                 for location in group
             )
-        return self._decode_samples(locations, contents)
+        return functools.partial(self._decode_samples, locations, contents)
 
     def announce_samples(self, indexes: Indexes, needed_in: float) -> None:
         ranges = _flatten_locations(self._locate_samples(indexes))
@@ -365,7 +369,10 @@ class ResumableDataset[Sample](OrderedDataset[Sample]):
         return block_length
 
     def _start_reading(self, indexes: Indexes) -> Callable[[], list[Sample]]:
-        """Return a function that returns the samples, whose reads may already be in progress."""
+        """Return a function that returns the samples, whose reads may already be in progress.
+
+        With `_has_dependent_reads`, only the returned function may run a subclass's code.
+        """
         return functools.partial(self.read_samples, indexes)
 
     def _locate_block(self, block: range) -> list[Range]:

@@ -295,17 +295,38 @@ def test_mixture_of_all_formats_is_equal_in_both_loaders(client, dataset, publis
     assert {len(sample) for sample in samples} == {1, 2, 18}
 
 
-def test_mixture_reads_its_indexed_datasets_concurrently(publish_indexed):
+def test_mixture_reads_its_indexed_datasets_concurrently(publish_indexed, monkeypatch):
     version, barrier = publish_indexed(MDS_SHARDS, "mds"), threading.Barrier(3, timeout=60)
+    read_many = tidepool.Version.read_many
 
-    class WaitingDataset(MdsDataset):
-        def decode_sample(self, byte_range, data):
-            barrier.wait()
-            return super().decode_sample(byte_range, data)["id"]
+    def read_concurrently(*arguments):
+        barrier.wait()
+        return read_many(*arguments)
 
-    datasets = {name: WaitingDataset(version) for name in "abc"}
+    datasets = {name: MdsDataset(version) for name in "abc"}
     samples = loading.MixtureDataset(datasets, dict.fromkeys(datasets, 1)).get_samples()
-    assert samples.__getitems__([14, 0, 7]) == [2, 0, 1]
+    monkeypatch.setattr(tidepool.Version, "read_many", read_concurrently)
+    assert [sample["id"] for sample in samples.__getitems__([14, 0, 7])] == [2, 0, 1]
+
+
+@pytest.mark.parametrize("method_name", ["decode_sample", "read_samples"])
+@pytest.mark.parametrize("format_name", ["mds", "megatron"])
+def test_mixture_runs_overridden_methods_in_the_reading_thread(
+    publish_indexed, format_name, method_name
+):
+    version = publish_indexed(formats.create_numbered_objects(format_name), format_name)
+    base, arguments = (MdsDataset, ()) if format_name == "mds" else (MegatronDataset, (8,))
+    threads = []
+
+    def record_thread(*arguments):
+        threads.append(threading.current_thread())
+        return getattr(base, method_name)(*arguments)
+
+    subclass = type("Subclass", (base,), {method_name: record_thread})
+    datasets = {name: subclass(version, *arguments) for name in "abc"}
+    samples = loading.MixtureDataset(datasets, dict.fromkeys(datasets, 1)).get_samples()
+    samples.__getitems__(range(0, len(samples), len(samples) // 3))
+    assert threads == [threading.current_thread()] * 3
 
 
 @pytest.mark.parametrize("worker_count", [0, 1])

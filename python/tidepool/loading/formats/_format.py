@@ -72,6 +72,11 @@ class IndexedDataset[Sample](ResumableDataset[Sample]):
     def _has_dependent_reads(self) -> bool:
         return True
 
+    def _start_reading(self, indexes: Indexes) -> Callable[[], list[Sample]]:
+        if type(self).read_samples is ResumableDataset.read_samples:
+            return self._fetch_samples(indexes)
+        return super()._start_reading(indexes)
+
     @abc.abstractmethod
     def _locate_batch(self, indexes: Integers, timeout: float | None) -> list[Any]:
         """Return the result of `locate_sample` for each of `indexes`."""

@@ -7,7 +7,7 @@ index of each document's first sequence, followed by the sequence count.
 import hashlib
 import operator
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, Unpack
 
 import numpy as np
@@ -176,6 +176,13 @@ class MegatronDataset(IndexedDataset[dict[str, Any]]):
         tokens, lengths = self._read_sequences(indexes)
         positions = create_positions(lengths, tokens.shape)
         return list(map(self._create_sample, tokens.astype(np.int64), positions))
+
+    def _start_reading(self, indexes: Indexes) -> Callable[[], list[dict[str, Any]]]:
+        if self._has_plain_batches:
+            return self.read_samples(indexes).copy
+        if type(self).read_samples is MegatronDataset.read_samples:
+            return self._fetch_samples(indexes)
+        return super()._start_reading(indexes)
 
     def _read_collated_batch(self, indexes: Indexes) -> Any:
         if not self._has_plain_batches:
