@@ -6,7 +6,6 @@ from typing import Any
 import torch
 
 from tidepool import loading
-from tidepool.loading._permutation import Indexes
 from tidepool.loading._windows import Shard, TokenWindowBase
 from tidepool.torch.resumable import ResumableDataset
 
@@ -41,6 +40,3 @@ class MdsDataset(loading.MdsDataset, ResumableDataset[dict[str, Any]]):
 
 class ParquetDataset(loading.ParquetDataset, ResumableDataset[Any]):
     __doc__ = loading.ParquetDataset.__doc__
-
-    def _read_collated_batch(self, indexes: Indexes) -> Any:
-        return self.read_samples(indexes)  # `default_collate` refuses tables.

@@ -377,3 +377,20 @@ def test_state_of_an_equal_seed_with_another_order_is_refused(publish_indexed, i
     )
     with pytest.raises(tidepool.InvalidArgumentError, match="seed"):
         resumed.load_state_dict(saved.state_dict())
+
+
+def test_parquet_samples_are_collated_by_their_type(publish_indexed):
+    version = publish_indexed(formats.create_numbered_objects("parquet"), "parquet")
+
+    class CountingDataset(tidepool.torch.ParquetDataset):
+        def decode_sample(self, byte_range, data):
+            table = super().decode_sample(byte_range, data)
+            return {"table": table, "row_count": table.num_rows}
+
+    tables = read_all(ParquetDataset(version))[:3]
+    batch = next(iter(tidepool.torch.DataLoader(CountingDataset(version, shuffle=False), 3)))
+    assert batch["table"] == tables
+    assert batch["row_count"].tolist() == list(map(len, tables))
+    datasets = {"a": tidepool.torch.ParquetDataset(version, shuffle=False)}
+    mixture = tidepool.torch.MixtureDataset(datasets, {"a": 1})
+    assert next(iter(tidepool.torch.DataLoader(mixture, 3))) == tables
