@@ -14,6 +14,7 @@ import numpy as np
 import pyarrow
 import pyarrow.parquet
 import pytest
+import torch
 import webdataset
 
 import tidepool
@@ -394,3 +395,16 @@ def test_parquet_samples_are_collated_by_their_type(publish_indexed):
     datasets = {"a": tidepool.torch.ParquetDataset(version, shuffle=False)}
     mixture = tidepool.torch.MixtureDataset(datasets, {"a": 1})
     assert next(iter(tidepool.torch.DataLoader(mixture, 3))) == tables
+
+
+def test_loader_within_another_loaders_worker_yields_tensors(publish_indexed):
+    version = publish_indexed(formats.create_numbered_objects("megatron"), "megatron")
+
+    class InputBatches(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            dataset = tidepool.torch.MegatronDataset(version, 8)
+            batch = next(iter(tidepool.torch.DataLoader(dataset, 2)))
+            yield {name: values[:, :-1].tolist() for name, values in batch.items()}
+
+    loader = torch.utils.data.DataLoader(InputBatches(), None, num_workers=1)
+    assert list(loader) == list(InputBatches())
