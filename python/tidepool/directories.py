@@ -1,6 +1,7 @@
 """Local directories for tools that read and write only paths. See docs/directories.md."""
 
 import contextlib
+import itertools
 import os
 import re
 import shutil
@@ -163,9 +164,21 @@ def _validate_download(version: Version, prefix: str, directory: Path) -> None:
         )
 
 
+def _read_batches(version: Version, prefix: str) -> Iterator[list[tuple[_Piece, bytes]]]:
+    """Read ahead, and wait in the calling thread, so that a signal handler can end the wait."""
+    started = (
+        [(piece, version.start_read(*piece)) for piece in batch]
+        for batch in _batch_pieces(version, prefix)
+    )
+    pending = deque(itertools.islice(started, _THREAD_COUNT))
+    while pending:
+        yield [(piece, read.wait()) for piece, read in pending.popleft()]
+        pending.extend(itertools.islice(started, 1))
+
+
 def _download_objects(version: Version, prefix: str, directory: Path) -> None:
-    def write_batch(batch: list[_Piece]) -> None:
-        for (key, offset, _), content in zip(batch, version.read_many(batch), strict=True):
+    def write_batch(batch: list[tuple[_Piece, bytes]]) -> None:
+        for (key, offset, _), content in batch:
             path = directory / key.removeprefix(prefix)
             path.parent.mkdir(parents=True, exist_ok=True)
             with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
@@ -175,9 +188,9 @@ def _download_objects(version: Version, prefix: str, directory: Path) -> None:
     _validate_download(version, prefix, directory)
     with ThreadPoolExecutor(_THREAD_COUNT, "tidepool-download") as executor:
         pending: deque[Future[None]] = deque()
-        for batch in _batch_pieces(version, prefix):
+        for batch in _read_batches(version, prefix):
             pending.append(executor.submit(write_batch, batch))
-            if len(pending) > 2 * _THREAD_COUNT:
+            if len(pending) > _THREAD_COUNT:
                 pending.popleft().result()
         for future in pending:
             future.result()

@@ -3,6 +3,7 @@
 import contextlib
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -252,3 +253,36 @@ def test_file_is_refused_while_a_mapping_can_change_it(dataset, parent, is_share
         weights = torch.from_file(str(path), shared=is_shared, size=8, dtype=torch.uint8)
         weights[:4] = 1
     assert path.exists() == is_shared
+
+
+def test_interrupt_ends_a_download_while_the_source_is_down(
+    start_cluster, dataset, parent, start_process
+):
+    cluster = start_cluster(host_count=1)
+    cluster.publish(dataset, {"weights": random.Random(0).randbytes(1 << 20)})
+    program = """
+import signal, sys, tidepool
+from tidepool import directories
+signal.signal(signal.SIGINT, signal.default_int_handler)
+batch_pieces = directories._batch_pieces
+def batch_and_report(*arguments):
+    yield from batch_pieces(*arguments)
+    print("started", flush=True)
+directories._batch_pieces = batch_and_report
+version = tidepool.open(sys.argv[1], config=sys.argv[2])
+print(version.list_keys(), flush=True)
+input()
+try:
+    with tidepool.open_directory(version, parent_directory=sys.argv[3]):
+        pass
+except KeyboardInterrupt:
+    sys.exit(130)
+"""
+    process = start_process(sys.executable, "-c", program, dataset, cluster.client_config, parent)
+    process.stdout.readline()
+    cluster.processes["source"].pause()
+    print(file=process.stdin, flush=True)
+    assert process.stdout.readline() == "started\n"
+    process.send_signal(signal.SIGINT)
+    assert process.wait(120) == 130
+    assert not list(parent.iterdir())
