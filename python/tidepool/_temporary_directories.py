@@ -27,8 +27,13 @@ def _remove_abandoned_directories(parent: Path, prefix: str) -> None:
 
 def _remove_directory(root: Path) -> None:
     """Remove the lock last, so that a kill leaves nothing that would be kept."""
+    for parent, directory_names, _ in root.walk():  # It lists symbolic links as files.
+        for name in directory_names:
+            with contextlib.suppress(OSError):
+                (parent / name).chmod(0o700)
     shutil.rmtree(root / "files", ignore_errors=True)
-    shutil.rmtree(root, ignore_errors=True)
+    if not (root / "files").is_dir():  # Otherwise the next call tries again.
+        shutil.rmtree(root, ignore_errors=True)
 
 
 class TemporaryDirectory:

@@ -1,6 +1,7 @@
 """`publish_directory`, `open_directory`, and the examples that use them."""
 
 import contextlib
+import os
 import random
 import shutil
 import signal
@@ -286,3 +287,20 @@ except KeyboardInterrupt:
     process.send_signal(signal.SIGINT)
     assert process.wait(120) == 130
     assert not list(parent.iterdir())
+
+
+def test_read_only_subdirectory_is_removed(dataset, parent, tmp_path):
+    (outside := tmp_path / "outside").mkdir()
+    (outside / "file").write_text("target")
+    outside.chmod(0o555)
+    program = """
+import shutil, sys, tidepool
+with tidepool.publish_directory(sys.argv[1], parent_directory=sys.argv[2]) as directory:
+    shutil.copytree(sys.argv[3], directory / "copy")
+    (directory / "link").symlink_to(sys.argv[3])
+"""
+    # Without its capabilities, root has only the rights of a file's owner.
+    command = ["setpriv", "--bounding-set=-all"] if os.getuid() == 0 else []
+    subprocess.run([*command, sys.executable, "-c", program, dataset, parent, outside], check=True)
+    assert not list(parent.iterdir())
+    assert outside.stat().st_mode & 0o777 == 0o555
