@@ -35,7 +35,8 @@ class Loader:
         collate_fn: Converts a list of samples to a batch. By default, numbers and arrays of one
             shape are stacked, also within dicts, and other values become lists.
         thread_count: The batches that an iterator reads and collates ahead, each in a thread. A
-            dataset with its own `locate_sample` is read only by the calling thread.
+            dataset with its own `locate_sample` or `decode_sample` is read only by the calling
+            thread.
 
     Attributes:
         wait_seconds: How long an iterator's caller waited for the latest batch.
@@ -64,7 +65,8 @@ class Loader:
         self.first_step = first_step
         self.wait_seconds = self.total_wait_seconds = 0.0
         self._collate_fn = collate_fn
-        self._thread_count = thread_count if dataset.is_thread_safe else 0
+        allows_threads = dataset.is_thread_safe and not dataset._has_user_decoder
+        self._thread_count = thread_count if allows_threads else 0
         progress = Progress(dataset.progress_group.latest.order)
         progress.load_state(dataset.state_dict() if state is None else state)
         self._order, self._origin = progress.order, progress.cursor

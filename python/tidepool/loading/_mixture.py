@@ -86,6 +86,10 @@ class MixtureDataset[Sample](OrderedDataset[Sample]):
     def is_thread_safe(self) -> bool:
         return all(dataset.is_thread_safe for dataset in self._datasets)
 
+    @property
+    def _has_user_decoder(self) -> bool:
+        return super()._has_user_decoder or any(item._has_user_decoder for item in self._datasets)
+
     def read_samples(self, indexes: Indexes) -> list[Sample]:
         parts = list(self._split_indexes(indexes))
         decoders = _call_datasets(

@@ -163,6 +163,13 @@ class OrderedDataset[Sample](abc.ABC):
         """Whether one thread or process may announce samples while another reads them."""
         return False
 
+    @property
+    def _has_user_decoder(self) -> bool:
+        """Whether reading a sample runs a subclass's code, which may not be thread-safe."""
+        methods = (getattr(self, name, None) for name in ("decode_sample", "read_samples"))
+        modules = (getattr(method, "__module__", None) or "" for method in methods if method)
+        return not all(module.startswith("tidepool.") for module in modules)
+
     @abc.abstractmethod
     def read_samples(self, indexes: Indexes) -> list[Sample]: ...
 

@@ -325,9 +325,13 @@ def test_mixture_runs_overridden_methods_in_the_reading_thread(
 
     subclass = type("Subclass", (base,), {method_name: record_thread})
     datasets = {name: subclass(version, *arguments) for name in "abc"}
-    samples = loading.MixtureDataset(datasets, dict.fromkeys(datasets, 1)).get_samples()
+    mixture = loading.MixtureDataset(datasets, dict.fromkeys(datasets, 1))
+    samples = mixture.get_samples()
     samples.__getitems__(range(0, len(samples), len(samples) // 3))
     assert threads == [threading.current_thread()] * 3
+    for dataset in (mixture, datasets["a"]):
+        next(iter(loading.Loader(dataset, 3)))
+    assert set(threads) == {threading.current_thread()}
 
 
 @pytest.mark.parametrize("worker_count", [0, 1])
