@@ -40,3 +40,18 @@ def test_pyarrow_is_imported_in_the_calling_thread(publish_indexed, dataset, exp
         input=pickle.dumps(ParquetDataset(version)),
     )
     assert set(output.split()) == {b"MainThread"}
+
+
+def test_dataset_of_an_ended_thread_is_read_without_mimalloc(publish_indexed, dataset):
+    publish_indexed(formats.create_numbered_objects("parquet"), "parquet")
+    program = """
+import itertools, sys
+from concurrent.futures import ThreadPoolExecutor
+from tidepool.loading import Loader, ParquetDataset
+
+with ThreadPoolExecutor(2) as executor:
+    dataset, _ = executor.map(ParquetDataset, [sys.argv[1]] * 2)
+assert sum(map(len, itertools.islice(Loader(dataset, batch_size=4), 30))) == 120
+assert sys.modules["pyarrow"].mimalloc_memory_pool().total_bytes_allocated() == 0
+"""
+    subprocess.run([sys.executable, "-c", program, dataset], check=True)

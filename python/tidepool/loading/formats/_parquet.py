@@ -3,6 +3,8 @@
 import importlib
 import io
 import itertools
+import os
+import sys
 import threading
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple, Unpack
@@ -31,8 +33,11 @@ class _Footer(NamedTuple):
 def _import_pyarrow() -> None:
     """Load pyarrow before a short-lived thread of a loader or of an index build does.
 
-    Once the thread that loaded pyarrow 25 has ended, its mimalloc crashes in later threads.
+    Once the thread that loaded pyarrow 25 has ended, or is absent after a fork, its mimalloc
+    crashes in later threads. Outside the main thread, this therefore selects another allocator.
     """
+    if "pyarrow" not in sys.modules and threading.current_thread() is not threading.main_thread():
+        os.environ.setdefault("ARROW_DEFAULT_MEMORY_POOL", "system")
     importlib.import_module("pyarrow.parquet")
 
 
