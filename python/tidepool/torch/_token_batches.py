@@ -43,7 +43,7 @@ def _create_tensor(create_array: Callable[..., Any], *arguments: Any) -> torch.T
 
 
 def defer_tensor(create_array: Callable[..., Any], *arguments: Any) -> object:
-    """Return the tensor, or for a sent batch an object that the training process receives as that."""
+    """Return the tensor, or for a sent batch an object that is unpickled as that."""
     if not _is_batch_sent.get():
         return _create_tensor(create_array, *arguments)
     return _DeferredCall(_create_tensor, create_array, *arguments)
