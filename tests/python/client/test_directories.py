@@ -257,8 +257,9 @@ def test_file_is_refused_while_a_mapping_can_change_it(dataset, parent, is_share
 
 
 def test_interrupt_ends_a_download_while_the_source_is_down(
-    start_cluster, dataset, parent, start_process
+    start_cluster, dataset, tmp_path, start_process
 ):
+    parent = tmp_path / "parent"
     cluster = start_cluster(host_count=1)
     cluster.publish(dataset, {"weights": random.Random(0).randbytes(1 << 20)})
     program = """
