@@ -207,14 +207,18 @@ def start_save(client, dataset):
 
 
 def run_before_root(monkeypatch, function):
-    write = tidepool.Draft.write
+    """Call `function` just before the first commit of a root."""
+    commit = tidepool.Draft.commit
 
-    def write_after_function(draft, key, data):
-        monkeypatch.setattr(tidepool.Draft, "write", write)
-        function()
-        write(draft, key, data)
+    def commit_after_function(draft, **options):
+        with draft.preview() as preview:
+            has_root = any(key.endswith("/root") for key in preview.list_keys())
+        if has_root:
+            monkeypatch.setattr(tidepool.Draft, "commit", commit)
+            function()
+        return commit(draft, **options)
 
-    monkeypatch.setattr(tidepool.Draft, "write", write_after_function)
+    monkeypatch.setattr(tidepool.Draft, "commit", commit_after_function)
 
 
 @pytest.mark.parametrize("worker_count", [1, 2])
