@@ -1,7 +1,9 @@
 """Local directories for tools that read and write only paths. See docs/directories.md."""
 
 import contextlib
+import itertools
 import os
+import re
 import shutil
 import stat
 from collections import deque
@@ -23,7 +25,7 @@ _THREAD_COUNT = 8
 _BATCH_SIZE = 8 << 20
 _MAX_BATCH_PIECE_COUNT = 256
 _ORBAX_TEMPORARY_SUFFIX = ".orbax-checkpoint-tmp"  # Orbax renames a directory once it is complete.
-_WAIT_REMEDY = "wait for the writer, and close its files, before the end of the block"
+_WAIT_REMEDY = "wait for the writer, and close and unmap its files, before the end of the block"
 
 
 def _stat_entries(directory: Path) -> dict[str, tuple[int, int, int, int]]:
@@ -46,21 +48,31 @@ def _stat_entries(directory: Path) -> dict[str, tuple[int, int, int, int]]:
     return entries
 
 
+def _list_writable_descriptors(process: str, paths: Container[str]) -> Iterator[str]:
+    for link in [entry.path for entry in os.scandir(f"/proc/{process}/fd")]:
+        with contextlib.suppress(OSError):  # It was closed.
+            target = os.readlink(link)  # noqa: PTH115
+            if target in paths and os.lstat(link).st_mode & stat.S_IWUSR:
+                yield target
+
+
+def _list_writable_mappings(process: str, paths: Container[str]) -> Iterator[str]:
+    maps = Path(f"/proc/{process}/maps").read_bytes()
+    for name in re.findall(rb"^\S+ .w.s \S+ \S+ \S+ +(/.*)", maps, re.MULTILINE):
+        if (target := os.fsdecode(name.replace(b"\\012", b"\n"))) in paths:
+            yield target
+
+
 def _refuse_open_files(paths: Container[str]) -> None:
-    """Raise if an inspectable process has one of `paths` open for writing."""
+    """Raise if an inspectable process has one of `paths` open or mapped for writing."""
     for process in filter(str.isdecimal, os.listdir("/proc")):  # noqa: PTH208
-        try:
-            links = [entry.path for entry in os.scandir(f"/proc/{process}/fd")]
-        except OSError:
-            continue
-        for link in links:
-            try:
-                target = os.readlink(link)  # noqa: PTH115
-                is_written = target in paths and os.lstat(link).st_mode & stat.S_IWUSR
-            except OSError:
-                continue
-            if is_written and os.path.lexists(target):
-                raise ConflictError(f"process {process} still writes {target!r}: {_WAIT_REMEDY}")
+        targets: list[str] = []
+        with contextlib.suppress(OSError):
+            # A writer maps a file before it closes the descriptor.
+            targets += _list_writable_descriptors(process, paths)
+            targets += _list_writable_mappings(process, paths)
+        if target := next(filter(os.path.lexists, targets), None):
+            raise ConflictError(f"process {process} still writes {target!r}: {_WAIT_REMEDY}")
 
 
 def _add_directory(draft: Draft, directory: Path) -> None:
@@ -152,9 +164,21 @@ def _validate_download(version: Version, prefix: str, directory: Path) -> None:
         )
 
 
+def _read_batches(version: Version, prefix: str) -> Iterator[list[tuple[_Piece, bytes]]]:
+    """Read ahead, and wait in the calling thread, so that a signal handler can end the wait."""
+    started = (
+        [(piece, version.start_read(*piece)) for piece in batch]
+        for batch in _batch_pieces(version, prefix)
+    )
+    pending = deque(itertools.islice(started, _THREAD_COUNT))
+    while pending:
+        yield [(piece, read.wait()) for piece, read in pending.popleft()]
+        pending.extend(itertools.islice(started, 1))
+
+
 def _download_objects(version: Version, prefix: str, directory: Path) -> None:
-    def write_batch(batch: list[_Piece]) -> None:
-        for (key, offset, _), content in zip(batch, version.read_many(batch), strict=True):
+    def write_batch(batch: list[tuple[_Piece, bytes]]) -> None:
+        for (key, offset, _), content in batch:
             path = directory / key.removeprefix(prefix)
             path.parent.mkdir(parents=True, exist_ok=True)
             with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
@@ -164,9 +188,9 @@ def _download_objects(version: Version, prefix: str, directory: Path) -> None:
     _validate_download(version, prefix, directory)
     with ThreadPoolExecutor(_THREAD_COUNT, "tidepool-download") as executor:
         pending: deque[Future[None]] = deque()
-        for batch in _batch_pieces(version, prefix):
+        for batch in _read_batches(version, prefix):
             pending.append(executor.submit(write_batch, batch))
-            if len(pending) > 2 * _THREAD_COUNT:
+            if len(pending) > _THREAD_COUNT:
                 pending.popleft().result()
         for future in pending:
             future.result()

@@ -1,8 +1,10 @@
 """`publish_directory`, `open_directory`, and the examples that use them."""
 
 import contextlib
+import os
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -10,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+import torch
 
 import tidepool
 from tests.support.documentation import extract_example
@@ -238,3 +241,67 @@ def test_idle_background_writer_does_not_leave_an_incomplete_version(dataset, pa
             may_continue.set()
     with tidepool.open_directory(dataset) as directory:
         assert read_tree(directory) == {"first": b"1", "second": b"2"}
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_file_is_refused_while_a_mapping_can_change_it(dataset, parent, is_shared):
+    refusal = pytest.raises(tidepool.ConflictError, match="still writes")
+    with (
+        refusal if is_shared else contextlib.nullcontext(),
+        tidepool.publish_directory(dataset) as directory,
+    ):
+        (path := directory / "ü weights").write_bytes(bytes(8))
+        weights = torch.from_file(str(path), shared=is_shared, size=8, dtype=torch.uint8)
+        weights[:4] = 1
+    assert path.exists() == is_shared
+
+
+def test_interrupt_ends_a_download_while_the_source_is_down(
+    start_cluster, dataset, tmp_path, start_process
+):
+    parent = tmp_path / "parent"
+    cluster = start_cluster(host_count=1)
+    cluster.publish(dataset, {"weights": random.Random(0).randbytes(1 << 20)})
+    program = """
+import signal, sys, tidepool
+from tidepool import directories
+signal.signal(signal.SIGINT, signal.default_int_handler)
+batch_pieces = directories._batch_pieces
+def batch_and_report(*arguments):
+    yield from batch_pieces(*arguments)
+    print("started", flush=True)
+directories._batch_pieces = batch_and_report
+version = tidepool.open(sys.argv[1], config=sys.argv[2])
+print(version.list_keys(), flush=True)
+input()
+try:
+    with tidepool.open_directory(version, parent_directory=sys.argv[3]):
+        pass
+except KeyboardInterrupt:
+    sys.exit(130)
+"""
+    process = start_process(sys.executable, "-c", program, dataset, cluster.client_config, parent)
+    process.stdout.readline()
+    cluster.processes["source"].pause()
+    print(file=process.stdin, flush=True)
+    assert process.stdout.readline() == "started\n"
+    process.send_signal(signal.SIGINT)
+    assert process.wait(120) == 130
+    assert not list(parent.iterdir())
+
+
+def test_read_only_subdirectory_is_removed(dataset, parent, tmp_path):
+    (outside := tmp_path / "outside").mkdir()
+    (outside / "file").write_text("target")
+    outside.chmod(0o555)
+    program = """
+import shutil, sys, tidepool
+with tidepool.publish_directory(sys.argv[1], parent_directory=sys.argv[2]) as directory:
+    shutil.copytree(sys.argv[3], directory / "copy")
+    (directory / "link").symlink_to(sys.argv[3])
+"""
+    # Without its capabilities, root has only the rights of a file's owner.
+    command = ["setpriv", "--bounding-set=-all"] if os.getuid() == 0 else []
+    subprocess.run([*command, sys.executable, "-c", program, dataset, parent, outside], check=True)
+    assert not list(parent.iterdir())
+    assert outside.stat().st_mode & 0o777 == 0o555

@@ -14,6 +14,7 @@ import numpy as np
 import pyarrow
 import pyarrow.parquet
 import pytest
+import torch
 import webdataset
 
 import tidepool
@@ -230,6 +231,8 @@ MDS_INDEX = {"index.json": formats.encode_mds_index(MDS_SHARDS)}
         ("mds", MDS_SHARDS | {"a/2.mds": MDS_SHARDS["000.mds"]} | MDS_INDEX, "not list.*a/2.mds"),
         ("tar", {"license_plates-1.tgz": b"1"}, "is no tar shard"),
         ("tar", {"_1.tgz": b"1"}, "is no tar shard"),
+        ("mds", MDS_SHARDS | {"_unknown/2.mds.zstd": b"1"}, "'_unknown/2.mds.zstd' is no mds"),
+        ("mds", MDS_SHARDS | {".more/2.tgz": b"1"}, "'.more/2.tgz' is no mds"),
         ("parquet", {"_tmp.parquet": b"1"}, "starts with"),
         ("parquet", {"_delta_log/0.json": b"1"}, "Delta table"),
         ("tar", {"README.md": b"text"}, r"has no \.tar shard"),
@@ -293,17 +296,42 @@ def test_mixture_of_all_formats_is_equal_in_both_loaders(client, dataset, publis
     assert {len(sample) for sample in samples} == {1, 2, 18}
 
 
-def test_mixture_reads_its_indexed_datasets_concurrently(publish_indexed):
+def test_mixture_reads_its_indexed_datasets_concurrently(publish_indexed, monkeypatch):
     version, barrier = publish_indexed(MDS_SHARDS, "mds"), threading.Barrier(3, timeout=60)
+    read_many = tidepool.Version.read_many
 
-    class WaitingDataset(MdsDataset):
-        def decode_sample(self, byte_range, data):
-            barrier.wait()
-            return super().decode_sample(byte_range, data)["id"]
+    def read_concurrently(*arguments):
+        barrier.wait()
+        return read_many(*arguments)
 
-    datasets = {name: WaitingDataset(version) for name in "abc"}
+    datasets = {name: MdsDataset(version) for name in "abc"}
     samples = loading.MixtureDataset(datasets, dict.fromkeys(datasets, 1)).get_samples()
-    assert samples.__getitems__([14, 0, 7]) == [2, 0, 1]
+    monkeypatch.setattr(tidepool.Version, "read_many", read_concurrently)
+    assert [sample["id"] for sample in samples.__getitems__([14, 0, 7])] == [2, 0, 1]
+
+
+@pytest.mark.parametrize("method_name", ["decode_sample", "read_samples"])
+@pytest.mark.parametrize("format_name", ["mds", "megatron"])
+def test_mixture_runs_overridden_methods_in_the_reading_thread(
+    publish_indexed, format_name, method_name
+):
+    version = publish_indexed(formats.create_numbered_objects(format_name), format_name)
+    base, arguments = (MdsDataset, ()) if format_name == "mds" else (MegatronDataset, (8,))
+    threads = []
+
+    def record_thread(*arguments):
+        threads.append(threading.current_thread())
+        return getattr(base, method_name)(*arguments)
+
+    subclass = type("Subclass", (base,), {method_name: record_thread})
+    datasets = {name: subclass(version, *arguments) for name in "abc"}
+    mixture = loading.MixtureDataset(datasets, dict.fromkeys(datasets, 1))
+    samples = mixture.get_samples()
+    samples.__getitems__(range(0, len(samples), len(samples) // 3))
+    assert threads == [threading.current_thread()] * 3
+    for dataset in (mixture, datasets["a"]):
+        next(iter(loading.Loader(dataset, 3)))
+    assert set(threads) == {threading.current_thread()}
 
 
 @pytest.mark.parametrize("worker_count", [0, 1])
@@ -354,3 +382,33 @@ def test_state_of_an_equal_seed_with_another_order_is_refused(publish_indexed, i
     )
     with pytest.raises(tidepool.InvalidArgumentError, match="seed"):
         resumed.load_state_dict(saved.state_dict())
+
+
+def test_parquet_samples_are_collated_by_their_type(publish_indexed):
+    version = publish_indexed(formats.create_numbered_objects("parquet"), "parquet")
+
+    class CountingDataset(tidepool.torch.ParquetDataset):
+        def decode_sample(self, byte_range, data):
+            table = super().decode_sample(byte_range, data)
+            return {"table": table, "row_count": table.num_rows}
+
+    tables = read_all(ParquetDataset(version))[:3]
+    batch = next(iter(tidepool.torch.DataLoader(CountingDataset(version, shuffle=False), 3)))
+    assert batch["table"] == tables
+    assert batch["row_count"].tolist() == list(map(len, tables))
+    datasets = {"a": tidepool.torch.ParquetDataset(version, shuffle=False)}
+    mixture = tidepool.torch.MixtureDataset(datasets, {"a": 1})
+    assert next(iter(tidepool.torch.DataLoader(mixture, 3))) == tables
+
+
+def test_loader_within_another_loaders_worker_yields_tensors(publish_indexed):
+    version = publish_indexed(formats.create_numbered_objects("megatron"), "megatron")
+
+    class InputBatches(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            dataset = tidepool.torch.MegatronDataset(version, 8)
+            batch = next(iter(tidepool.torch.DataLoader(dataset, 2)))
+            yield {name: values[:, :-1].tolist() for name, values in batch.items()}
+
+    loader = torch.utils.data.DataLoader(InputBatches(), None, num_workers=1)
+    assert list(loader) == list(InputBatches())
