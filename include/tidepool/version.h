@@ -203,6 +203,9 @@ class Version {
                                             const ProgressCallback& on_progress = {},
                                             KeyMatch match = KeyMatch::kPrefix,
                                             KeyShard shard = {}) const;
+  // Like List without a delimiter, but it continues after a damaged manifest page, and adds that
+  // page's objects to `report`.
+  [[nodiscard]] Result<ListPage> ListIntact(const ListOptions& options, DamageReport& report) const;
 
   // Asks the cache nodes how many bytes of the objects that `key` selects they retain now.
   [[nodiscard]] Result<uint64_t> CountCachedBytes(std::string_view key = {},

@@ -1,9 +1,13 @@
 #include <filesystem>
 #include <optional>
 
+#include "base/log.h"
+#include "base/units.h"
 #include "cli/commands.h"
+#include "cli/output.h"
 #include "cli/output_file.h"
 #include "cli/selection_command.h"
+#include "format/damage.h"
 
 namespace tidepool {
 namespace {
@@ -40,8 +44,68 @@ DownloadTarget GetDownloadTarget(const ObjectSelection& selection, const fs::pat
   return {.directory = output, .prefix_length = selection.prefix().rfind('/') + 1};
 }
 
-Status RunGet(const VersionContext& context, const ObjectSelection& selection,
-              const fs::path& output) {
+// Writes the pieces of a download to files. It omits a damaged object, so that the download of a
+// damaged version saves every other one.
+class DownloadWriter {
+ public:
+  DownloadWriter(DownloadTarget target, bool has_one_object)
+      : target_(std::move(target)), has_one_object_(has_one_object) {}
+
+  Status WritePiece(const RangePiece& piece) {
+    if (piece.key == damaged_key_) return {};
+    if (!piece.status) return OmitObject(piece.key, piece.status.error());
+    if (!file_) {
+      if (!std::exchange(has_directory_, true)) fs::create_directories(target_.directory);
+      auto created =
+          OutputFile::CreateReplacement(target_.directory, target_.GetRelativePath(piece.key));
+      if (!created) return std::unexpected(created.error());
+      file_.emplace(std::move(*created));
+    }
+    if (Status written = file_->Append(piece.bytes.span()); !written || !piece.is_last)
+      return written;
+    return file_->Commit().transform([&] { file_.reset(); });
+  }
+
+  void RecordDamage(const DamageReport& report) {
+    for (const auto& [key, error] : report.errors) {
+      LogError("not downloaded", {{"key", key}, {"error", error.message}});
+      if (first_damage_) first_damage_ = std::unexpected(error);
+    }
+    damaged_count_ += report.damaged_count;
+  }
+
+  [[nodiscard]] Status CheckNothingIsOmitted() const {
+    if (first_damage_) return {};
+    return AddContext(first_damage_.error(),
+                      std::format("downloaded all but {}, starting with",
+                                  FormatCount(damaged_count_, "damaged object")));
+  }
+
+ private:
+  Status OmitObject(const std::string& key, const Error& error) {
+    if (has_one_object_ || !IsDamage(error)) return std::unexpected(error);
+    file_.reset();
+    damaged_key_ = key;
+    RecordDamage({.damaged_count = 1, .errors = {{key, error}}});
+    return {};
+  }
+
+  DownloadTarget target_;
+  bool has_one_object_;
+  bool has_directory_ = false;
+  std::optional<OutputFile> file_;
+  std::string damaged_key_;  // Its remaining pieces are ignored.
+  uint64_t damaged_count_ = 0;
+  Status first_damage_;
+};
+
+Status RunGet(const VersionContext& context, const fs::path& output) {
+  const Result<ObjectSelection> resolved = ObjectSelection::Resolve(context.version, context.key);
+  // The first manifest page of a key directory may be damaged, and later ones intact.
+  if (!resolved && (resolved.error().code == ErrorCode::kNotFound || !IsDamage(resolved.error())))
+    return DiscardValue(resolved);
+  const ObjectSelection selection =
+      resolved.value_or(ObjectSelection::SelectPrefix(context.version, context.key));
   // is_other() throws for a cycle of links.
   if (output == "-" || fs::is_other(output) ||
       (!fs::is_directory(output) && fs::is_symlink(FollowLinks(output)))) {
@@ -51,35 +115,30 @@ Status RunGet(const VersionContext& context, const ObjectSelection& selection,
         output.string());
   }
   const DownloadTarget target = GetDownloadTarget(selection, output);
-  fs::create_directories(target.directory);
-  std::optional<OutputFile> file;
-  const auto write_piece = [&](const RangePiece& piece) -> Status {
-    if (!piece.status) return piece.status;
-    if (!file) {
-      auto created =
-          OutputFile::CreateReplacement(target.directory, target.GetRelativePath(piece.key));
-      if (!created) return std::unexpected(created.error());
-      file.emplace(std::move(*created));
-    }
-    if (Status written = file->Append(piece.bytes.span()); !written || !piece.is_last)
-      return written;
-    return file->Commit().transform([&] { file.reset(); });
-  };
-  return ReadSelection(context.version, selection, "Downloading", write_piece)
-      .transform([&](const Progress& totals) {
-        PrintSummary(context, "Downloaded", totals, " to " + output.string(), {{"output", output}});
-      });
+  if (resolved) fs::create_directories(target.directory);
+  const bool has_one_object = selection.object().has_value();
+  DownloadWriter writer(target, has_one_object);
+  DamageReport manifest_damage;
+  const Result<Progress> totals =
+      ReadSelection(context.version, selection, "Downloading",
+                    std::bind_front(&DownloadWriter::WritePiece, &writer), manifest_damage);
+  if (!totals && has_one_object) return DiscardValue(totals);
+  if (!totals) return AddContext(totals.error(), "the download stopped, and is incomplete");
+  if (!resolved && totals->total_object_count == 0) return DiscardValue(resolved);
+  writer.RecordDamage(manifest_damage);
+  return writer.CheckNothingIsOmitted().transform([&] {
+    PrintSummary(context, "Downloaded", *totals, " to " + output.string(), {{"output", output}});
+  });
 }
 
 }  // namespace
 
 void AddGetCommand(CLI::App& app) {
   auto output = std::make_shared<std::string>(".");
-  CLI::App& get = AddSelectionCommand(
+  CLI::App& get = AddVersionCommand(
       app, "get", "Download an object, a key directory or a version",
-      [output](const VersionContext& context, const ObjectSelection& selection) {
-        return RunGet(context, selection, *output);
-      });
+      [output](const VersionContext& context) { return RunGet(context, *output); });
+  get.group(kDataGroup);
   get.add_option("OUTPUT,-o,--output", *output,
                  "The output directory, or the file name of one object (default: the current "
                  "directory). Existing files are replaced");

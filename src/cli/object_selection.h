@@ -9,9 +9,11 @@
 
 namespace tidepool {
 
-// Calls `visit` with each page of a listing, and stops at the first error.
+// Calls `visit` with each page of a listing, and stops at the first error. With `damage`, a damaged
+// manifest page is added to it instead.
 Status ForEachPage(const Version& version, ListOptions options,
-                   const std::function<Status(const ListPage&)>& visit);
+                   const std::function<Status(const ListPage&)>& visit,
+                   DamageReport* damage = nullptr);
 
 // The objects that the KEY of a command's argument selects: the object with that key, or else
 // those below "KEY/". An empty KEY selects the whole version.
@@ -29,11 +31,12 @@ class ObjectSelection {
   // The key of that object, or else what all keys start with: nothing, or "KEY/".
   [[nodiscard]] const std::string& prefix() const { return prefix_; }
 
-  // Calls `visit` with each object in key order, and stops at the first error.
-  Status ForEachObject(const std::function<Status(const ObjectInfo&)>& visit) const;
+  // Calls `visit` with each object in key order. See ForEachPage.
+  Status ForEachObject(const std::function<Status(const ObjectInfo&)>& visit,
+                       DamageReport* damage = nullptr) const;
 
-  // Returns a Progress with only its totals set.
-  [[nodiscard]] Result<Progress> CountTotals() const;
+  // Returns a Progress with only its totals set. See ForEachPage.
+  [[nodiscard]] Result<Progress> CountTotals(DamageReport* damage = nullptr) const;
 
  private:
   ObjectSelection(Version version, std::string prefix, std::optional<ObjectInfo> object = {})

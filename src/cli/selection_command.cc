@@ -18,8 +18,10 @@ CLI::App& AddSelectionCommand(CLI::App& app, std::string name, std::string descr
 }
 
 Result<Progress> ReadSelection(const Version& version, const ObjectSelection& selection,
-                               std::string label, const ReadPipeline::Consumer& consume) {
-  Result<Progress> progress = selection.CountTotals();
+                               std::string label, const ReadPipeline::Consumer& consume,
+                               DamageReport& damage) {
+  DamageReport uncounted;
+  Result<Progress> progress = selection.CountTotals(&uncounted);
   if (!progress) return progress;
   ProgressBar bar(std::move(label));
   ReadPipeline pipeline(version, [&](const RangePiece& piece) -> Status {
@@ -32,7 +34,8 @@ Result<Progress> ReadSelection(const Version& version, const ObjectSelection& se
   });
   return selection
       .ForEachObject(
-          [&](const ObjectInfo& object) { return pipeline.Add(object.key, {0, object.size}); })
+          [&](const ObjectInfo& object) { return pipeline.Add(object.key, {0, object.size}); },
+          &damage)
       .and_then([&] { return pipeline.Flush(); })
       .and_then([&] { return progress; });
 }

@@ -14,9 +14,11 @@ using SelectionAction = std::function<Status(const VersionContext&, const Object
 CLI::App& AddSelectionCommand(CLI::App& app, std::string name, std::string description,
                               SelectionAction action, ClientOptions options = {});
 
-// Passes each selected object to `consume`, with a progress bar. Returns the counts.
+// Passes each selected object to `consume`, with a progress bar. Returns the counts. The objects of
+// damaged manifest pages are added to `damage` instead.
 Result<Progress> ReadSelection(const Version& version, const ObjectSelection& selection,
-                               std::string label, const ReadPipeline::Consumer& consume);
+                               std::string label, const ReadPipeline::Consumer& consume,
+                               DamageReport& damage);
 
 // Prints "VERB 3 objects (1.00 GiB) of tokens@2" followed by `suffix`, or the same as JSON with
 // `extra_fields`.

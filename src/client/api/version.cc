@@ -312,6 +312,12 @@ Result<DamageReport> Version::Verify(std::string_view key, const ProgressCallbac
       .transform([&] { return std::move(report); });
 }
 
+Result<ListPage> Version::ListIntact(const ListOptions& options, DamageReport& report) const {
+  if (!options.delimiter.empty())
+    return MakeError(ErrorCode::kInvalidArgument, "ListIntact requires an empty `delimiter`");
+  return impl_->Run([&](VersionReader& reader) { return reader.ListIntact(options, report); });
+}
+
 Result<uint64_t> Version::CountCachedBytes(std::string_view key,
                                            const ProgressCallback& on_progress,
                                            KeyMatch match) const {

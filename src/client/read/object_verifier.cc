@@ -1,7 +1,6 @@
 #include "client/read/object_verifier.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <map>
 #include <unordered_map>
@@ -214,11 +213,10 @@ class ObjectVerifier {
 
 }  // namespace
 
-bool IsDamage(const Error& error) {
-  constexpr std::array kCodes = {ErrorCode::kChecksumMismatch, ErrorCode::kMalformedData,
-                                 ErrorCode::kNotFound, ErrorCode::kOutOfRange,
-                                 ErrorCode::kConflict};
-  return std::ranges::contains(kCodes, error.code);
+Task<Result<ListPage>> ListIntactObjects(const ClientContext& context, ObjectSet objects,
+                                         ListOptions options, DamageReport& report) {
+  ObjectVerifier verifier(context, {}, report);
+  co_return co_await verifier.ListIntactPages(objects, std::move(options));
 }
 
 Task<Status> VerifyObjects(const ClientContext& context, ObjectSet objects, KeyShard shard,

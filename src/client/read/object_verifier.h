@@ -2,11 +2,13 @@
 
 #include "client/read/chunk_walk.h"
 #include "client/runtime/client_context.h"
+#include "format/damage.h"
 
 namespace tidepool {
 
-// Returns whether `error` shows that stored bytes are wrong, missing, truncated or replaced.
-bool IsDamage(const Error& error);
+// Like `objects.list`, but omits the objects of damaged manifest pages, and adds those to `report`.
+Task<Result<ListPage>> ListIntactObjects(const ClientContext& context, ObjectSet objects,
+                                         ListOptions options, DamageReport& report);
 
 // Reads every block of a shard of `objects` once, also if many packed objects share it, and adds
 // the objects that are damaged to `report`. It fails if none is, but one cannot be read.

@@ -290,6 +290,11 @@ Task<Status> VersionReader::Verify(std::string key, KeyMatch match, KeyShard sha
                        report, progress);
 }
 
+Task<Result<ListPage>> VersionReader::ListIntact(ListOptions options, DamageReport& report) {
+  return ListIntactObjects(context_, SelectObjects(options.prefix, KeyMatch::kPrefix), options,
+                           report);
+}
+
 Task<Status> VersionReader::CountCachedBytes(std::string key, KeyMatch match, uint64_t& byte_count,
                                              ProgressCounters& progress) {
   const auto count =

@@ -64,6 +64,7 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   Task<Status> Warm(std::string key, KeyMatch match, ProgressCounters& progress);
   Task<Status> Verify(std::string key, KeyMatch match, KeyShard shard, DamageReport& report,
                       ProgressCounters& progress);
+  Task<Result<ListPage>> ListIntact(ListOptions options, DamageReport& report);
   Task<Status> CountCachedBytes(std::string key, KeyMatch match, uint64_t& byte_count,
                                 ProgressCounters& progress);
   Task<Result<std::vector<PlannedRange>>> Plan(std::string key, uint64_t offset, uint64_t length);
