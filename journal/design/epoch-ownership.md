@@ -55,7 +55,7 @@ The check of an open is inside the transaction that pins the version. A check be
 ## Cost
 
 - Inherited garbage stays until the adoption. `gc` reports its bytes, for which it reads the inherited manifests and ignores those that are missing.
-- An adoption lists every blob, and audits every visible version. Its preview and its collection each list them again.
+- An adoption lists every blob, audits every visible version, and reads the data in which a dataset's versions differ. Its preview and its collection each list them again.
 - A catalog-less recovery of records from before 1f1213b resets the retention to `--keep all`.
 
 ## What remains
@@ -70,7 +70,7 @@ equal_histories_test.cc has the first two as expected failures.
 
 - **A truncated blob passed the audit,** which compared names, so the adoption freed the last complete version after an interrupted `cp`. Each reference
   now gives the end of its range, and the audit compares that with the size that `Stat` or the listing already returns. It costs no request, and 8 more bytes
-  a blob. A blob of full size with wrong bytes still needs `verify` (`TruncatedBlobTest`).
+  a blob. The test is `TruncatedBlobTest`. A blob of full size with wrong bytes needs [a read of its data](../bugs/adoption-ignores-wrong-bytes.md).
 - **A process pin on a deleted version without a manifest stopped its dataset's collection.** Refusing the adoption would miss a pin that is registered
   later. Skipping the version would free blobs that its reader reaches through cached pages. It references only inherited blobs, so the sweep keeps those, and frees
   the epoch's own (`HeldVersionWithALostManifestKeepsOnlyTheInheritedBlobs`).

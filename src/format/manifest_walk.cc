@@ -80,28 +80,43 @@ Task<Status> ManifestWalker::LoadSegmentTables(const ManifestPage& leaf) {
 
 // A table may also hold segments of replaced objects, which must not be visited.
 Status ManifestWalker::VisitLeaf(const ManifestPage& leaf) {
-  for (const Segment& segment : leaf.segments()) VisitSegment(segment);
+  const std::span<const Segment> segments = leaf.segments();
+  std::vector<uint32_t> ends(segments.size());
   for (size_t index = 0; index < leaf.extent_count(); ++index) {
     const Extent extent = leaf.GetExtent(index);
+    // A read verifies whole blocks.
+    const auto end =
+        static_cast<uint32_t>(CountBlocks(extent.segment_offset + extent.length) * kBlockSize);
+    if (extent.segment != nullptr) {
+      uint32_t& segment_end = ends[extent.segment - segments.data()];
+      segment_end = std::max(segment_end, end);
+    }
     if (extent.link.table == nullptr) continue;
     const auto segment = tables_.at(extent.link.table->GetId())->GetLinkedSegment(extent);
     if (!segment) return std::unexpected(segment.error());
-    if (visited_segments_.insert(*segment).second) VisitSegment(**segment);
+    uint32_t& visited_end = visited_segments_[*segment];
+    if (end <= visited_end) continue;
+    visited_end = end;
+    VisitSegment(**segment, end);
   }
+  for (size_t index = 0; index < segments.size(); ++index)
+    VisitSegment(segments[index], ends[index]);
   return {};
 }
 
-void ManifestWalker::VisitSegment(const Segment& segment) {
+// The bytes after `end` may be those of replaced objects, whose loss is no damage.
+void ManifestWalker::VisitSegment(const Segment& segment, uint32_t end) {
   if (segment.checksum_table) VisitReference(*segment.checksum_table);
   if (!segment.blob.store.empty()) {
     if (visit_import_) visit_import_(segment);
     return;
   }
+  end = std::min(end, segment.length);
   for (uint32_t index = 0; index < segment.CountParts(); ++index) {
     const uint64_t min_size =
         segment.part_size == 0
-            ? segment.offset + segment.length
-            : std::min(segment.part_size, segment.length - (index * segment.part_size));
+            ? segment.offset + end
+            : std::min(segment.part_size, end - std::min(end, index * segment.part_size));
     visit_blob_(segment.GetPartName(index), min_size);
   }
 }

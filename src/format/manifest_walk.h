@@ -12,7 +12,7 @@
 
 namespace tidepool {
 
-// `min_size` is the end of the range that one reference to the blob covers.
+// `min_size` is the end of the range of the blob that some of its references need.
 using BlobVisitor = std::function<void(const std::string& name, uint64_t min_size)>;
 
 // Calls `visit_blob` at least once with the name of each blob of the cluster's own source that the
@@ -42,7 +42,7 @@ class ManifestWalker {
   Task<Status> VisitPage(ManifestPagePtr page, UnreadPages& unread);
   Task<Status> LoadSegmentTables(const ManifestPage& leaf);
   Status VisitLeaf(const ManifestPage& leaf);
-  void VisitSegment(const Segment& segment);
+  void VisitSegment(const Segment& segment, uint32_t end);
   void VisitReference(const PageReference& reference);
 
   PageLoader loader_;
@@ -52,7 +52,8 @@ class ManifestWalker {
   boost::unordered_flat_set<Hash128, std::hash<Hash128>> visited_pages_;
   boost::unordered_flat_map<Hash128, ManifestPagePtr, std::hash<Hash128>> tables_;
   size_t table_bytes_ = 0;
-  boost::unordered_flat_set<const Segment*> visited_segments_;  // They point into `tables_`.
+  // The end of the visited range of each segment. The keys point into `tables_`.
+  boost::unordered_flat_map<const Segment*, uint32_t> visited_segments_;
 };
 
 // Walks one manifest.

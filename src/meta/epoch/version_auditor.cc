@@ -5,6 +5,7 @@
 
 #include "base/base64.h"
 #include "base/log.h"
+#include "format/damage.h"
 #include "format/manifest_walk.h"
 #include "meta/epoch/service_context.h"
 #include "meta/records/blob_audit.h"
@@ -34,7 +35,7 @@ Task<Status> AddUnreadableVersions(ServiceContext& context,
                                    std::span<const VersionRecord* const> versions,
                                    UnreadableVersions& unreadable) {
   Status status = co_await CheckBlobsOfVersions(context, versions);
-  if (status || status.error().IsRetryable()) co_return status;
+  if (status || !IsDamage(status.error())) co_return status;
   if (versions.size() == 1) {
     unreadable[versions.front()->number] = status.error().message;
     co_return {};
@@ -50,10 +51,17 @@ Task<Status> AddUnreadableVersions(ServiceContext& context,
 Task<Result<UnreadableVersions>> FindUnreadableVersions(
     ServiceContext& context, std::string dataset, std::span<const VersionRecord* const> versions) {
   UnreadableVersions unreadable;
-  Status status = co_await AddUnreadableVersions(context, versions, unreadable);
-  // An empty or old disk lacks the blobs too.
-  if (status && !unreadable.empty()) status = co_await context.watermarks.CheckSource();
+  const Status status = co_await AddUnreadableVersions(context, versions, unreadable);
   if (!status || unreadable.empty()) co_return status.transform([&] { return unreadable; });
+  co_return co_await ConfirmUnreadableVersions(context, std::move(dataset), std::move(unreadable));
+}
+
+Task<Result<UnreadableVersions>> ConfirmUnreadableVersions(ServiceContext& context,
+                                                           std::string dataset,
+                                                           UnreadableVersions unreadable) {
+  // An empty or old disk lacks the blobs too.
+  if (const Status status = co_await context.watermarks.CheckSource(); !status)
+    co_return std::unexpected(status.error());
   const Result<DatasetStatePtr> state = co_await context.datasets.ReadState(std::move(dataset));
   if (!state) co_return std::unexpected(state.error());
   for (const uint64_t number : unreadable | std::views::keys) {

@@ -22,6 +22,10 @@ using UnreadableVersions = std::map<uint64_t, std::string>;
 // or a version that is collected meanwhile, gives a retryable error.
 Task<Result<UnreadableVersions>> FindUnreadableVersions(
     ServiceContext& context, std::string dataset, std::span<const VersionRecord* const> versions);
+// Returns `unreadable`, or that retryable error if the source or a collection explains the damage.
+Task<Result<UnreadableVersions>> ConfirmUnreadableVersions(ServiceContext& context,
+                                                           std::string dataset,
+                                                           UnreadableVersions unreadable);
 
 // Checks that the source has the blobs of the visible versions that a recovery has restored from
 // their records. Only a success is remembered, so a version is usable once its blobs are restored.

@@ -6,6 +6,7 @@
 #include "format/blob_name.h"
 #include "meta/records/ownership.h"
 #include "meta/records/source_records.h"
+#include "meta/recovery/content_audit.h"
 #include "meta/recovery/epoch_merge.h"
 
 namespace tidepool {
@@ -39,21 +40,34 @@ Task<Status> CheckVersionsAreReadable(ServiceContext& context, const DatasetStat
   for (const NamedPinRecord& pin : state.GetRecords<NamedPinRecord>()) {
     if (!pin.IsTombstone()) pinned_numbers.insert(pin.version);
   }
-  std::vector<const VersionRecord*> versions;
+  std::vector<const VersionRecord*> used;
+  std::vector<const VersionRecord*> deleted;
   for (const VersionRecord& version : state.GetRecords<VersionRecord>()) {
-    if (version.IsVisible() ||
-        (version.state == VersionState::kDeleted && pinned_numbers.contains(version.number)))
-      versions.push_back(&version);
+    const bool is_deleted = version.state == VersionState::kDeleted;
+    if (version.IsVisible() || (is_deleted && pinned_numbers.contains(version.number))) {
+      used.push_back(&version);
+    } else if (is_deleted && IsInherited(context.epoch(), version)) {
+      deleted.push_back(&version);
+    }
   }
-  const Result<UnreadableVersions> unreadable =
-      co_await FindUnreadableVersions(context, state.name, versions);
+  Result<UnreadableVersions> unreadable =
+      co_await FindUnreadableVersions(context, state.name, used);
+  if (unreadable && unreadable->empty())
+    unreadable = co_await FindCorruptVersion(context, state.name, used, deleted);
   if (!unreadable || unreadable->empty()) co_return DiscardValue(unreadable);
   const auto& [number, cause] = *unreadable->begin();
+  std::string rescue;
+  if (!deleted.empty()) {
+    rescue = std::format(
+        " (then the adoption frees the deleted versions too, so first keep one with `tidepool pin "
+        "create {}@{} NAME --deleted`)",
+        state.name, deleted.back()->number);
+  }
   co_return MakeError(
       ErrorCode::kConflict,
       "cannot adopt, because {}@{} is unreadable: restore the blobs, or delete the version and "
-      "release its pins: {}",
-      state.name, number, cause);
+      "release its pins{}: {}",
+      state.name, number, rescue, cause);
 }
 
 Task<Status> CheckCatalogMatchesSource(ServiceContext& context) {

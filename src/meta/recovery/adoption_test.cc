@@ -31,6 +31,19 @@ class ReplacedCluster : public TestCluster {
   std::unique_ptr<MetaService> other_service_;
 };
 
+TEST(AdoptionTest, FailedReadIsNoEvidenceOfDamage) {
+  TestCluster cluster;
+  MetaClient& client = cluster.second;
+  cluster.Publish("a");
+  for (auto& node : cluster.metas) node.breakpoint.fails_reads = true;
+  cluster.Require(client.Recover(/*accepts_loss=*/true));
+  const std::string epoch_id = cluster.Require(client.GetClusterStatus()).epoch_id;
+  EXPECT_THAT(cluster.Run(client.Open({kDataset, 1})), FailsWith(ErrorCode::kIoError));
+  EXPECT_THAT(cluster.Run(client.AdoptInheritedData(epoch_id)), FailsWith(ErrorCode::kIoError));
+  for (auto& node : cluster.metas) node.breakpoint.fails_reads = false;
+  cluster.Adopt(client);
+}
+
 // See journal/bugs/adoption-overlaps-takeover.md.
 TEST(AdoptionTest, RefusalNamesATakeoverAtAnyStep) {
   size_t refusal_count = 0;
