@@ -9,12 +9,12 @@ groups:
           summary: >-
             No metadata node can use the catalog. Pinned readers continue; opens and publishes fail.
       - alert: TidepoolCatalogNeedsRecovery
-        expr: max(tidepool_meta_needs_recovery) == 1
+        expr: max(tidepool_meta_needs_recovery) == 1 unless max(tidepool_meta_source_mismatch) == 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: >-
-            The catalog does not match the source tier. Run tidepool recover.
+            The catalog does not match the source tier. Run tidepool recover if tidepool status asks for it.
       - alert: TidepoolCatalogNearQuota
         expr: max(tidepool_meta_catalog_used_bytes / (tidepool_meta_catalog_quota_bytes > 0)) > 0.6
         for: 10m

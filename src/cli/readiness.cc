@@ -44,10 +44,13 @@ Result<double> FetchMetric(EventLoop& loop, const ClusterProcess& process, const
   return std::strtod(metrics->c_str() + index + prefix.size(), nullptr);
 }
 
-bool CatalogNeedsRecovery(EventLoop& loop, const ClusterLayout& layout, const Security& security) {
+// Returns whether a metadata node serves no epoch until an operator acts.
+bool NeedsOperator(EventLoop& loop, const ClusterLayout& layout, const Security& security) {
   return std::ranges::any_of(
       layout.GetProcesses(ProcessRole::kMeta), [&](const ClusterProcess& meta) {
-        return FetchMetric(loop, meta, security, "tidepool_meta_needs_recovery") == 1;
+        return FetchMetric(loop, meta, security, "tidepool_meta_needs_recovery") == 1 ||
+               (FetchMetric(loop, meta, security, "tidepool_meta_source_mismatch") == 1 &&
+                !FetchMetric(loop, meta, security, "tidepool_meta_catalog_revision"));
       });
 }
 
@@ -57,8 +60,9 @@ Status ProbeHealth(EventLoop& loop, const ClusterLayout& layout, const ClusterPr
                                   process.role == ProcessRole::kEtcd ? "/health" : "/readyz");
   if (body) return {};
   // A node cannot join such a catalog, and the recovery needs a running cluster.
-  if (process.IsNode() && CatalogNeedsRecovery(loop, layout, security)) {
-    LogWarning("the node joins after 'tidepool recover'", {{"name", process.name}});
+  if (process.IsNode() && NeedsOperator(loop, layout, security)) {
+    LogWarning("the node joins once the catalog matches the source; see 'tidepool status'",
+               {{"name", process.name}});
     return {};
   }
   return std::unexpected(body.error());
@@ -71,7 +75,7 @@ Status ProbeMemberList(EventLoop& loop, const ClusterLayout& layout, const Clust
       loop, process, security,
       process.IsNode() ? "tidepool_node_members" : R"(tidepool_meta_members{state="available"})");
   if (member_count.value_or(0) >= static_cast<double>(node_count) ||
-      CatalogNeedsRecovery(loop, layout, security))
+      NeedsOperator(loop, layout, security))
     return {};
   if (!member_count) return std::unexpected(member_count.error());
   return MakeError(ErrorCode::kUnavailable, "its member list has {} of {} nodes", *member_count,

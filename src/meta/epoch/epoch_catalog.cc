@@ -15,6 +15,19 @@
 namespace tidepool {
 namespace {
 
+// Starts the message of each kConflict whose remedy is EpochRemedy::kCorrectSource.
+constexpr std::string_view kWrongSourcePrefix = "the source's first endpoint ";
+
+std::unexpected<Error> MakeWrongSourceError(std::string_view cause) {
+  return MakeError(ErrorCode::kConflict, "{}{}", kWrongSourcePrefix, cause);
+}
+
+std::unexpected<Error> MakeOldSourceError() {
+  return MakeWrongSourceError(
+      "is an old disk or a copy that lacks acknowledged changes: attach the current disk. Only if "
+      "that is lost, `tidepool recover` accepts the loss of those changes");
+}
+
 // Only a cluster's first endpoint has epochs, so the others are recognized by their content.
 Task<Status> CheckSourceIsUnused(SourceStore& source) {
   for (const std::string_view prefix : {kEndpointsPrefix, kDatasetsPrefix}) {
@@ -62,7 +75,7 @@ Task<Status> CheckSourceHasWatermark(Catalog& catalog, SourceStore& source) {
   const Status status =
       co_await CheckEndpointIdentity(source, config, *identity, kControlEndpointIndex);
   if (GetErrorCode(status) != ErrorCode::kConflict) co_return status;
-  co_return MakeError(ErrorCode::kConflict, "{}", kOldSourceMessage);
+  co_return MakeOldSourceError();
 }
 
 // Returns the cluster record that follows `stored`, which is `stored` itself once it is ready.
@@ -85,13 +98,21 @@ Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, Cat
     co_return ClusterRecord{ClusterState::kActivating, *epoch};
   }
   if (source_epoch.cluster_id != cluster->epoch.cluster_id) {
-    co_return MakeError(ErrorCode::kConflict,
-                        "the catalog belongs to cluster {} and the source does not",
-                        cluster->epoch.cluster_id);
+    if (source_epoch.number == 0) {
+      co_return MakeWrongSourceError(std::format(
+          "has no epoch record of cluster {}: its disk is empty or not mounted, its restore is "
+          "unfinished, or the [source] table is wrong. Keep etcd's data",
+          cluster->epoch.cluster_id));
+    }
+    if (IsCatalogUnused(*cluster))
+      co_return MakeError(ErrorCode::kConflict, "the catalog is unused and the source is not");
+    co_return MakeWrongSourceError(
+        std::format("belongs to cluster {}, and the catalog to cluster {}: attach the right disk, "
+                    "or correct the [source] or [etcd] table",
+                    source_epoch.cluster_id, cluster->epoch.cluster_id));
   }
   const uint64_t pending_count = cluster->state < ClusterState::kReady ? 1 : 0;
-  if (source_epoch.number + pending_count < cluster->epoch.number)
-    co_return MakeError(ErrorCode::kConflict, "{}", kOldSourceMessage);
+  if (source_epoch.number + pending_count < cluster->epoch.number) co_return MakeOldSourceError();
   Result<bool> is_prepared = true;
   if (cluster->state == ClusterState::kActivating && source_epoch == cluster->epoch)
     is_prepared = co_await IsEpochPrepared(source, source_epoch);
@@ -108,6 +129,16 @@ Task<Result<ClusterRecord>> GetNextClusterRecord(const CatalogEntry& stored, Cat
 }
 
 }  // namespace
+
+EpochRemedy GetEpochRemedy(const Error& error) {
+  if (error.code != ErrorCode::kConflict) return EpochRemedy::kNone;
+  return error.message.starts_with(kWrongSourcePrefix) ? EpochRemedy::kCorrectSource
+                                                       : EpochRemedy::kRecoverCatalog;
+}
+
+bool IsCatalogUnused(const ClusterRecord& cluster) {
+  return cluster.state == ClusterState::kActivating && cluster.epoch.number == 1;
+}
 
 Task<Result<EpochRecord>> MakeNextEpoch(CatalogClient& catalog, EpochRecord previous,
                                         Random& random) {

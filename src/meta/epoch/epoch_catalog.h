@@ -15,10 +15,17 @@
 
 namespace tidepool {
 
-// The message of the one kConflict of EstablishEpoch for which a recovery would lose versions.
-inline constexpr std::string_view kOldSourceMessage =
-    "the source's first endpoint is an old disk or a copy that lacks acknowledged changes: attach "
-    "the current disk. Only if that is lost, `tidepool recover` accepts the loss of those changes";
+// What a failure of EstablishEpoch asks of the operator.
+enum class EpochRemedy : uint8_t {
+  kNone,
+  kRecoverCatalog,
+  kCorrectSource,  // The catalog may be intact, and a recovery would fail or lose versions.
+};
+
+EpochRemedy GetEpochRemedy(const Error& error);
+
+// A catalog whose first epoch never became active has served nothing, whatever its cluster id.
+bool IsCatalogUnused(const ClusterRecord& cluster);
 
 Task<Result<EpochRecord>> MakeNextEpoch(CatalogClient& catalog, EpochRecord previous,
                                         Random& random);

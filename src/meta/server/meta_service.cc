@@ -324,7 +324,7 @@ Task<Result<wire::ClusterStatusT>> MetaService::GetClusterStatus(bool is_compact
     const Result<EpochRecord> epoch = co_await MigrateAndEstablishEpoch();
     if (epoch) co_return MakeStartupError();
     if (epoch.error().code != ErrorCode::kConflict) co_return std::unexpected(epoch.error());
-    status.needs_recovery = epoch.error().message != kOldSourceMessage;
+    status.needs_recovery = GetEpochRemedy(epoch.error()) == EpochRemedy::kRecoverCatalog;
     if (!status.needs_recovery) status.problems.push_back(epoch.error().message);
     if (co_await IsRecoveryInProgress(runtime_.clock(), *catalog_))
       status.problems.emplace_back(kRecoveryInProgressMessage);
@@ -389,12 +389,13 @@ Task<Result<wire::RecoverReplyT>> MetaService::Recover(wire::RecoverRequestT req
   }
   const Result<std::optional<EpochRecord>> previous = co_await ReadCurrentEpoch(*source_);
   if (!previous) co_return std::unexpected(previous.error());
-  const EpochRecord old_epoch = previous->value_or(EpochRecord{});
+  const uint64_t old_epoch_number =
+      request.epoch_number.value_or(previous->value_or(EpochRecord{}).number);
   const Result<wire::RecoverReplyT> report =
       co_await RecoverCatalog(runtime_, config_, *catalog_, *source_, request);
   if (!report || report->epoch_number) co_return report;
   const TimePoint deadline = clock.Now() + config_.source.retry_timeout;
-  while (!services_ || services_->context.epoch().number <= old_epoch.number) {
+  while (!services_ || services_->context.epoch().number <= old_epoch_number) {
     if (clock.Now() >= deadline) co_return report;
     co_await clock.Sleep(kEpochRetryDelay / 4);
   }
@@ -436,7 +437,7 @@ Task<> MetaService::FollowEpochs() {
       const Status measured = co_await space.MeasureUsage();
       if (measured && space.usage().has_alarm) std::ignore = co_await space.MaintainSpace();
     }
-    bool needs_recovery = error.code == ErrorCode::kConflict && error.message != kOldSourceMessage;
+    bool needs_recovery = GetEpochRemedy(error) == EpochRemedy::kRecoverCatalog;
     if (needs_recovery) {
       needs_recovery = !co_await IsRecoveryInProgress(runtime_.clock(), *catalog_);
       // A client of 1f1213b ends its retries at this suffix.
@@ -494,8 +495,11 @@ void MetaService::WriteMetrics(MetricsWriter& writer) const {
                     failure_count_.value());
   writer.AddGauge("tidepool_meta_connections", "Open client connections.",
                   server_.connection_count());
-  writer.AddGauge("tidepool_meta_needs_recovery", "1 if the catalog does not match the source.",
-                  !services_ && startup_error_.code == ErrorCode::kConflict);
+  writer.AddGauge("tidepool_meta_needs_recovery", "1 if the catalog needs 'tidepool recover'.",
+                  !services_ && needs_recovery_);
+  writer.AddGauge("tidepool_meta_source_mismatch", "1 if a source disk is empty, old or foreign.",
+                  services_ ? !services_->context.watermarks.last_check()
+                            : GetEpochRemedy(startup_error_) == EpochRemedy::kCorrectSource);
   stalls_.WriteMetrics(writer);
   if (!services_) return;
   for (const bool is_available : {true, false}) {
@@ -503,8 +507,6 @@ void MetaService::WriteMetrics(MetricsWriter& writer) const {
                     services_->membership.CountMembers(is_available),
                     {{"state", is_available ? "available" : "unavailable"}});
   }
-  writer.AddGauge("tidepool_meta_source_mismatch", "1 if a source disk is empty, old or foreign.",
-                  !services_->context.watermarks.last_check());
   writer.AddGauge("tidepool_meta_awaited_hosts", "Hosts whose pins collection waits for.",
                   services_->context.session_table.current().ListAwaitedHosts().size());
   writer.AddGauge("tidepool_meta_catalog_revision", "Increases with each write to the catalog.",

@@ -84,7 +84,7 @@ class MetaService {
   BootClock boot_clock_;
   // Null between epochs. Running requests share ownership.
   std::shared_ptr<EpochServices> services_;
-  // Why `services_` is null. kConflict means that the catalog needs a recovery.
+  // Why `services_` is null. kConflict means that an operator must act: see GetEpochRemedy.
   Error startup_error_{ErrorCode::kUnavailable, "the metadata node is starting"};
   bool needs_recovery_ = false;  // Only `tidepool recover` ends `startup_error_`.
   Address address_;
