@@ -132,10 +132,10 @@ class Client {
   [[nodiscard]] Result<PinInfo> ReleasePin(std::string_view dataset, uint64_t version,
                                            std::string_view name) const;
   // Declares a host lost: releases its process pins, and collection no longer waits for its report.
-  // For "direct:HOSTNAME", it keeps the pins of each process whose exit this machine cannot prove,
-  // and then gives kConflict.
+  // For a running node, and for each process of "direct:HOSTNAME" whose exit this machine cannot
+  // prove, it keeps the pins and the wait, and gives kConflict.
   [[nodiscard]] Status ReleaseHost(std::string_view host) const;
-  // The same, but it releases those pins too.
+  // The same, but it includes those processes.
   [[nodiscard]] Status ForceReleaseHost(std::string_view host) const;
   // Only ends that wait, and keeps the pins that the catalog lists. Gives kNotFound without a wait.
   [[nodiscard]] Status ReleaseAwaitedHost(std::string_view host) const;

@@ -62,10 +62,10 @@ The backfill of the index also lists, verifies the epoch and only then writes. O
 | A pin or the newest retention setting that only an earlier epoch has | The pin returns. The retention becomes `--keep all`, and the versions that a retention has deleted since then are pinned |
 | Two versions with one number, from a recovery by an earlier release | The later epoch's keeps it. The other returns deleted and pinned, with its named pins, under an unused number |
 | Two histories with one epoch number | The versions and pins of both return. A version that only one has deleted is pinned, and one that only one has collected is deleted. A version whose number is above that of a later commit is deleted and pinned, so `latest` is the last commit by the metadata nodes' clocks. The retention becomes `--keep all` |
-| A lost commit or pin | It is omitted. For a pin, each deleted version of the dataset that is not collected is pinned |
+| A lost commit or pin | It is omitted. The dataset's deleted versions that are not collected are pinned: for a pin all, and for a commit those with a lower number |
 | A lost deletion, release or newest retention setting | The version or pin exists again, unless the version is collected. For a deletion or a setting, the retention becomes `--keep all` |
 
-A returning pin whose name is taken becomes `recovered-ID`. A change that `recover` has interrupted can write its record late, without an index entry, which equals a record from an unfinished restore. If you have restored
+A record is lost if the source lacks it, and the index or the replaced catalog names it. A returning pin whose name is taken becomes `recovered-ID`. A change that `recover` has interrupted can write its record late, without an index entry, which equals a record from an unfinished restore. If you have restored
 nothing, you may delete that object instead of merging it. `gc --adopt` offers this only for such a record.
 
 ## What `recover` refuses

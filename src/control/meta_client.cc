@@ -203,6 +203,10 @@ Task<Result<Reply>> CallThroughNode(MetaChannel* node, MetaChannel& service,
   co_return co_await service.Call(method, std::move(request));
 }
 
+std::vector<wire::PinGroupT>& GetReleasedGroups(wire::HostRequestT& request) {
+  return request.is_awaited ? request.lost_groups : request.groups;
+}
+
 }  // namespace
 
 MetaClient::MetaClient(Runtime& runtime, RpcClient& rpc, MetaClientOptions options)
@@ -782,6 +786,7 @@ Task<Status> MetaClient::AdoptInheritedData(std::string epoch_id) {
 Task<Result<RecoveryReport>> MetaClient::Recover(bool accepts_loss) {
   // Only this loop renews the epoch, so a delayed duplicate does not recover a second time.
   Result<wire::RecoverReplyT> reply = wire::RecoverReplyT{.epoch_number = 0};
+  const std::string request_id = GenerateId(runtime_.random());
   while (reply && reply->epoch_number) {
     if (reply->lease_wait_ms != 0) {
       LogWarning(
@@ -789,8 +794,9 @@ Task<Result<RecoveryReport>> MetaClient::Recover(bool accepts_loss) {
           "can hold a lease on the source",
           {{"wait", FormatDuration(std::chrono::milliseconds(reply->lease_wait_ms))}});
     }
-    reply = co_await service_->Call(
-        kRecoverCatalog, {.epoch_number = reply->epoch_number, .accepts_loss = accepts_loss});
+    reply = co_await service_->Call(kRecoverCatalog, {.epoch_number = reply->epoch_number,
+                                                      .accepts_loss = accepts_loss,
+                                                      .request_id = request_id});
   }
   if (!reply) co_return std::unexpected(reply.error());
   co_return RecoveryReport{reply->dataset_count, reply->version_count, reply->named_pin_count,
@@ -809,19 +815,34 @@ Task<Status> MetaClient::ReleaseHost(std::string host, bool only_if_awaited, boo
   Result<wire::HostRequestT> request =
       co_await service_->Call(kPrepareHostRelease, {.host = host, .is_awaited = is_awaited});
   if (!request) co_return std::unexpected(request.error());
-  if (!std::ranges::all_of(request->groups, &wire::PinGroupT::is_direct)) {
-    if (Status confirmed = co_await ConfirmStaleGroups(*request); !confirmed) co_return confirmed;
-  }
   Status confirmed;
-  if (!is_forced) confirmed = co_await ConfirmEndedGroups(*request);
-  // The service would prepare a request without groups again.
-  if (!confirmed && request->groups.empty()) co_return confirmed;
+  if (!only_if_awaited) {
+    // Ending the wait releases the pins that the catalog has lost, so it needs the same proofs.
+    std::vector<wire::PinGroupT>& groups = GetReleasedGroups(*request);
+    if (!std::ranges::all_of(groups, &wire::PinGroupT::is_direct))
+      confirmed = co_await ConfirmStaleGroups(*request);
+    if (!confirmed && !(is_awaited && groups.empty())) co_return confirmed;
+    if (confirmed && !is_forced) confirmed = co_await ConfirmEndedGroups(*request);
+    const auto may_be_running = [&](const std::string& session_id) {
+      return !std::ranges::contains(groups, session_id, &wire::PinGroupT::id);
+    };
+    if (std::erase_if(request->session_ids, may_be_running) > 0) {
+      confirmed = MakeError(ErrorCode::kConflict,
+                            "host {:?} has not reported its pins, and may have a running reader: "
+                            "if it has none, not even a paused or partitioned one, run `tidepool "
+                            "pin release --awaited --host {}`",
+                            host, host);
+    }
+    // The service would prepare a request without groups again.
+    if (!confirmed && groups.empty()) co_return confirmed;
+  }
   const Status released = DiscardValue(co_await service_->Call(kReleaseHost, *request));
   co_return released ? confirmed : released;
 }
 
 Task<Status> MetaClient::ConfirmEndedGroups(wire::HostRequestT& request) {
-  if (std::ranges::none_of(request.groups, &wire::PinGroupT::is_direct)) co_return {};
+  std::vector<wire::PinGroupT>& groups = GetReleasedGroups(request);
+  if (std::ranges::none_of(groups, &wire::PinGroupT::is_direct)) co_return {};
   std::optional<PinMarkers> markers;
   if (options_.processes != nullptr) {
     if (!co_await markers.emplace(runtime_, *options_.processes).Refresh()) markers.reset();
@@ -829,7 +850,7 @@ Task<Status> MetaClient::ConfirmEndedGroups(wire::HostRequestT& request) {
   const auto has_ended = [&](const wire::HolderT& holder) {
     return markers && holder.boot_id == options_.process.boot_id && markers->HasClientEnded(holder);
   };
-  const size_t kept_count = std::erase_if(request.groups, [&](const wire::PinGroupT& group) {
+  const size_t kept_count = std::erase_if(groups, [&](const wire::PinGroupT& group) {
     // The previous release lists no holders.
     return group.is_direct &&
            (group.holders.empty() || !std::ranges::all_of(group.holders, has_ended));
@@ -849,11 +870,12 @@ MetaChannel MetaClient::MakeServerChannel(const Address& address) {
 }
 
 Task<Status> MetaClient::ConfirmStaleGroups(wire::HostRequestT& request) {
+  std::vector<wire::PinGroupT>& groups = GetReleasedGroups(request);
+  const wire::HostRequestT query{.host = request.host, .is_awaited = request.is_awaited};
   for (const Address& address : options_.metadata) {
     MetaChannel channel = MakeServerChannel(address);
-    const Result<wire::HostRequestT> reply =
-        co_await WithTimeout(runtime_.clock(), options_.retry_timeout,
-                             channel.Call(kPrepareHostRelease, {.host = request.host}));
+    Result<wire::HostRequestT> reply = co_await WithTimeout(
+        runtime_.clock(), options_.retry_timeout, channel.Call(kPrepareHostRelease, query));
     if (!IsFinal(reply)) {
       co_return MakeError(
           ErrorCode::kUnavailable,
@@ -863,11 +885,11 @@ Task<Status> MetaClient::ConfirmStaleGroups(wire::HostRequestT& request) {
           address, request.host, reply.error().message);
     }
     if (!reply) co_return std::unexpected(reply.error());
-    std::erase_if(request.groups, [&](const wire::PinGroupT& group) {
-      return !std::ranges::contains(reply->groups, group.id, &wire::PinGroupT::id);
+    std::erase_if(groups, [&](const wire::PinGroupT& group) {
+      return !std::ranges::contains(GetReleasedGroups(*reply), group.id, &wire::PinGroupT::id);
     });
   }
-  if (!request.groups.empty()) co_return {};
+  if (!groups.empty()) co_return {};
   co_return MakeError(ErrorCode::kConflict, "no pin of host {:?} is stale at every metadata node",
                       request.host);
 }

@@ -155,6 +155,7 @@ class MetaClient {
   // its live processes have registered again. Otherwise releases the process pins of `host`,
   // except those that its running node observes, or fails with kNotFound if `only_if_awaited`.
   // Without `is_forced`, a direct pin whose holder may be running stays, and causes kConflict.
+  // Unless `only_if_awaited`, the wait for a session ends only if its pins could be released.
   Task<Status> ReleaseHost(std::string host, bool only_if_awaited = false, bool is_forced = false);
   // Every metadata node receives every heartbeat, so one reply is complete.
   Task<Result<ClusterStatus>> GetClusterStatus();

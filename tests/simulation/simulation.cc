@@ -59,7 +59,7 @@ Task<Status> DeleteEverything(MetaClient& meta) {
   if (!cluster_status) co_return std::unexpected(cluster_status.error());
   Status status;
   for (const std::string& host : cluster_status->awaited_hosts) {
-    if (status) status = co_await meta.ReleaseHost(host);
+    if (status) status = co_await meta.ReleaseHost(host, /*only_if_awaited=*/true);
   }
   const auto pins = co_await meta.ListPins("");
   if (!pins) co_return std::unexpected(pins.error());

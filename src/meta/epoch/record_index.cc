@@ -23,9 +23,10 @@ std::string GetEntryKey(const EpochRecord& epoch, const RecordPath& path) {
                      std::format("{}+{}+{}.{}", path.dataset, path.kind, path.id, path.stage));
 }
 
-Task<Status> PutEmptyObject(SourceStore& source, std::string key) {
-  return source.Put(std::move(key), {},
-                    {.scheduling = {.priority = Priority::kDemand}, .needs_identity = true});
+Task<Status> PutEmptyObject(SourceStore& source, std::string key, bool needs_identity = true) {
+  return source.Put(
+      std::move(key), {},
+      {.scheduling = {.priority = Priority::kDemand}, .needs_identity = needs_identity});
 }
 
 Task<Status> AddMissingChecksum(SourceStore& source, const EpochRecord& epoch,
@@ -43,9 +44,9 @@ Task<Status> AddMissingChecksum(SourceStore& source, const EpochRecord& epoch,
 }  // namespace
 
 Task<Status> AddIndexEntries(SourceStore& source, const EpochRecord& epoch,
-                             std::span<const RecordPath> paths) {
+                             std::span<const RecordPath> paths, bool needs_identity) {
   co_return co_await ForEachConcurrently(paths.size(), kSourceRecordConcurrency, [&](size_t index) {
-    return PutEmptyObject(source, GetEntryKey(epoch, paths[index]));
+    return PutEmptyObject(source, GetEntryKey(epoch, paths[index]), needs_identity);
   });
 }
 

@@ -20,9 +20,10 @@
 namespace tidepool {
 
 // The records at `paths` must have been durable before a successful VerifyEpochIsCurrent(). An
-// entry therefore proves that the next recovery had to copy its record.
+// entry therefore proves that the next recovery had to copy its record. For `needs_identity`, see
+// SourcePutOptions.
 Task<Status> AddIndexEntries(SourceStore& source, const EpochRecord& epoch,
-                             std::span<const RecordPath> paths);
+                             std::span<const RecordPath> paths, bool needs_identity = true);
 
 // The same, but a full source is no error: the index must not prevent the deletions that empty it.
 Task<Status> IndexUnlessFull(SourceStore& source, const EpochRecord& epoch,

@@ -276,8 +276,36 @@ TEST_F(RollbackTest, LostPinOfAPartitionedClientWithoutANodeKeepsItsVersion) {
   Delete(1);
   simulator.RunFor(1min);
   ExpectVersionToSurviveCollection(plan);
-  Require(second.ReleaseHost("direct:laptop"));
+  EXPECT_THAT(Run(second.ReleaseHost("direct:laptop")), FailsWith(ErrorCode::kConflict));
+  ExpectVersionToSurviveCollection(plan);
+  Require(second.ReleaseHost("direct:laptop", /*only_if_awaited=*/false, /*is_forced=*/true));
   EXPECT_EQ(Collect().version_count, 1);
+}
+
+TEST_F(RollbackTest, HostReleaseEndsOnlyTheWaitForProcessesThatHaveExited) {
+  SimMachine& laptop = simulator.AddMachine("laptop");
+  const CatalogData snapshot = etcd.data;
+  const auto open_version = [&](int32_t pid) {
+    MetaClient& direct = AddClient(laptop, {.metadata = addresses, .process = {"boot", 1, pid}});
+    return Require(direct.Open({kDataset}));
+  };
+  open_version(1);
+  const ReadPlan plan = open_version(2);
+  simulator.network().Block("laptop", "*");
+  RollBackWithoutEvidence(snapshot);
+  Delete(1);
+  FakeProcessTable processes;
+  processes.boot_id = "boot";
+  MetaClient& local = AddClient(
+      client_machine, {.metadata = addresses, .process = {"boot", 1, 3}, .processes = &processes});
+
+  processes.exited_pids = {1};
+  EXPECT_THAT(Run(local.ReleaseHost("direct:laptop")), FailsWith(ErrorCode::kConflict));
+  ExpectVersionToSurviveCollection(plan);
+  processes.exited_pids = {2};
+  Require(local.ReleaseHost("direct:laptop"));
+  EXPECT_EQ(Collect().version_count, 1);
+  RemoveClient(local);
 }
 
 TEST_F(RollbackTest, NodeThatAlsoLostItsStateStaysAwaited) {
@@ -290,6 +318,9 @@ TEST_F(RollbackTest, NodeThatAlsoLostItsStateStaysAwaited) {
   StartNode(host);
   simulator.RunFor(15s);
   Delete(1);
+  EXPECT_THAT(Run(client.ReleaseHost("host")), FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(Run(client.ReleaseHost("host", /*only_if_awaited=*/false, /*is_forced=*/true)),
+              FailsWith(ErrorCode::kConflict));
   ExpectVersionToSurviveCollection(plan);
   EXPECT_THAT(ListAwaitedHosts(), ElementsAre("host"));
 }

@@ -410,7 +410,7 @@ TEST_P(AwaitedHolderTest, RestoreKeepsAHolderWhosePinTheCatalogHasLost) {
   Delete(1);
   EXPECT_THAT(Collect().awaited_hosts, ElementsAre("direct:laptop"));
 
-  Require(second.ReleaseHost("direct:laptop"));
+  Require(second.ReleaseHost("direct:laptop", /*only_if_awaited=*/true));
   simulator.RunFor(5s);
   GetDisk() = backup;
   Require(second.Recover());

@@ -129,16 +129,25 @@ Task<Status> HostPinService::ReleaseHost(wire::HostRequestT request) {
   co_return {};
 }
 
-Task<Result<wire::HostRequestT>> HostPinService::PrepareHostRelease(wire::HostRequestT request) {
-  if (request.is_awaited) {
-    if (const Status status = co_await context_.session_table.Refresh(); !status)
-      co_return std::unexpected(status.error());
-    request.round_id = context_.round_id();
-    for (const auto& [id, session] : context_.session_table.current().sessions) {
-      if (GetHolderName(session) == request.host) request.session_ids.push_back(id);
-    }
-    co_return request;
+Task<Result<wire::HostRequestT>> HostPinService::PrepareDismissal(wire::HostRequestT request) {
+  if (const Status status = co_await context_.session_table.Refresh(); !status)
+    co_return std::unexpected(status.error());
+  request.round_id = context_.round_id();
+  const PinSessionTable& session_table = context_.session_table.current();
+  for (const auto& [id, session] : session_table.sessions) {
+    if (GetHolderName(session) != request.host || !session_table.IsAwaited(session)) continue;
+    request.session_ids.push_back(id);
+    wire::PinGroupT group{
+        .id = id, .host = session.host, .is_direct = session.is_direct, .holders = session.process};
+    if (!session.is_direct) group.holders = {wire::HolderT{.boot_id = session.boot_id}};
+    if (request.host != kUnknownHoldersName && (session.is_direct || membership_.IsStale(group)))
+      request.lost_groups.push_back(std::move(group));
   }
+  co_return request;
+}
+
+Task<Result<wire::HostRequestT>> HostPinService::PrepareHostRelease(wire::HostRequestT request) {
+  if (request.is_awaited) co_return co_await PrepareDismissal(std::move(request));
   bool has_live_pins = false;
   const Status status =
       co_await ScanPinGroups(context_.catalog, {}, [&](const wire::PinGroupT& group) {

@@ -23,6 +23,8 @@ class HostPinService {
 
  private:
   Task<Status> RefreshIndex();
+  // PrepareHostRelease for a request with `is_awaited`.
+  Task<Result<wire::HostRequestT>> PrepareDismissal(wire::HostRequestT request);
   // Returns the earlier sessions of the calling node, which has lost their state, if the catalog is
   // known to hold all their pins.
   [[nodiscard]] std::vector<std::string> FindSessionsToAdopt(const wire::HostPinsT& request) const;

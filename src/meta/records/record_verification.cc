@@ -148,8 +148,26 @@ Task<Result<std::optional<RecordPath>>> CatalogComparison::FindMissingRecord() c
       co_return *path;
     const auto version_path = co_await FindMissingVersion(*state);
     if (!version_path || *version_path) co_return version_path;
+    if (auto pin_path = FindMissingPin(*state)) co_return pin_path;
   }
   co_return std::nullopt;
+}
+
+std::vector<RecordPath> CatalogComparison::ListMissingRecords() const {
+  std::vector<RecordPath> paths;
+  for (const DatasetStatePtr& state : states) AppendFinalPaths(*state, paths);
+  std::erase_if(paths, has_record);
+  return paths;
+}
+
+std::optional<RecordPath> CatalogComparison::FindMissingPin(const DatasetState& state) const {
+  for (const NamedPinRecord& pin : state.GetRecords<NamedPinRecord>()) {
+    if (!is_same_epoch || pin.state != NamedPinState::kActive) continue;
+    const VersionRecord deletion{.number = pin.version, .state = VersionState::kDeleted};
+    RecordPath path = GetRecordPath(state.name, pin);
+    if (!has_record(path) && has_record(GetRecordPath(state.name, deletion))) return path;
+  }
+  return std::nullopt;
 }
 
 Task<Result<std::optional<RecordPath>>> CatalogComparison::FindMissingVersion(

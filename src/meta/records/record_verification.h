@@ -45,10 +45,14 @@ struct CatalogComparison {
   // Returns a record of `states` that the source lacks although it has a later object. An earlier
   // state of the source, such as a complete backup, has no such record.
   [[nodiscard]] Task<Result<std::optional<RecordPath>>> FindMissingRecord() const;
+  // Returns every acknowledged record of `states` that the source lacks.
+  [[nodiscard]] std::vector<RecordPath> ListMissingRecords() const;
 
  private:
   [[nodiscard]] Task<Result<std::optional<RecordPath>>> FindMissingVersion(
       const DatasetState& state) const;
+  // Returns a named pin that the source lacks although it has the deletion of its version.
+  [[nodiscard]] std::optional<RecordPath> FindMissingPin(const DatasetState& state) const;
 };
 
 }  // namespace tidepool

@@ -51,6 +51,14 @@ Task<Status> CatalogBuilder::ListOldRecords() {
   co_return {};
 }
 
+Task<Status> CatalogBuilder::IndexLostRecords(std::vector<RecordPath> paths) {
+  RecordStages& entries = directories_.front().entries;
+  std::erase_if(paths, std::bind_front(&RecordStages::Contains, &entries));
+  for (const RecordPath& path : paths) entries.Add(path);
+  // A restored disk lacks the catalog's watermark.
+  co_return co_await AddIndexEntries(source_, old_epoch_, paths, /*needs_identity=*/false);
+}
+
 Task<Status> CatalogBuilder::CopyRecords(const DatasetCache* old_datasets) {
   Result<MergedRecords> merged =
       co_await merger_.Merge(std::span(directories_).first(accepts_loss_ ? directories_.size() : 1),

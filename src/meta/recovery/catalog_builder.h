@@ -33,6 +33,10 @@ class CatalogBuilder {
 
   Task<Status> ListOldRecords();
 
+  // Adds `paths` to the old epoch's index, so that the merge treats them as lost, also if it is
+  // repeated after the catalog that names them has been erased.
+  Task<Status> IndexLostRecords(std::vector<RecordPath> paths);
+
   // Makes the new epoch's directory equal to the merge of the listed records. `old_datasets` has
   // the catalog of the old epoch, or is null.
   Task<Status> CopyRecords(const DatasetCache* old_datasets = nullptr);

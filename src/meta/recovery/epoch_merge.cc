@@ -20,6 +20,17 @@ AddedRecord DescribeAddedRecord(const EpochDirectory& directory, const RecordPat
   return {path.Format(directory.epoch), directory.entries.Contains(path)};
 }
 
+// Returns the number below which the loss of the record at `path` makes deletions uncertain.
+uint64_t GetHoldLimit(const RecordPath& path) {
+  // The retention or a job may have deleted them only because this commit had replaced them.
+  if (path.kind == VersionRecord::kKind && path.stage == std::to_underlying(VersionState::kLive))
+    return ParseDecimal(path.id).value_or(0);
+  // The index does not name the pin's version, so it may be any deleted one.
+  const bool is_active_pin = path.kind == NamedPinRecord::kKind &&
+                             path.stage != std::to_underlying(NamedPinState::kReleased);
+  return is_active_pin ? UINT64_MAX : 0;
+}
+
 // The state of one merge. It does no I/O.
 class MergeState {
  public:
@@ -74,15 +85,17 @@ class MergeState {
 
   MergedRecords Finish() && {
     for (const RecordPath& path : lost_records_.ListPaths()) {
-      if (!merged_.Contains(path)) ReplaceLostRecord(path);
+      if (!merged_.Contains(path) || IsResetRetention(path)) ReplaceLostRecord(path);
     }
+    std::map<std::string, uint64_t> hold_limits;  // By dataset.
     for (const RecordPath& path : lost_records_.ListPaths()) {
-      // The index does not name the pin's version, so it may be any deleted one.
-      if (path.kind != NamedPinRecord::kKind || HasId(path) ||
-          path.stage == std::to_underlying(NamedPinState::kReleased))
-        continue;
-      for (const VersionRecord& version : ListRecords<VersionRecord>(path.dataset)) {
-        if (version.state == VersionState::kDeleted) HoldVersion(path.dataset, version);
+      if (!HasId(path))
+        hold_limits[path.dataset] = std::max(hold_limits[path.dataset], GetHoldLimit(path));
+    }
+    for (const auto& [dataset, limit] : hold_limits) {
+      for (const VersionRecord& version : ListRecords<VersionRecord>(dataset)) {
+        if (version.state == VersionState::kDeleted && version.number < limit)
+          HoldVersion(dataset, version);
       }
     }
     for (const auto& [dataset, version] : uncertain_versions_) HoldVersion(dataset, version);
@@ -117,6 +130,13 @@ class MergeState {
   [[nodiscard]] const Record* FindRecord(const std::string& dataset, const std::string& id) const {
     const auto entry = merged_.records.find({dataset, std::string(Record::kKind), id});
     return entry == merged_.records.end() ? nullptr : &std::get<Record>(entry->second);
+  }
+
+  // An interrupted recovery may have written it, and has reported nothing.
+  [[nodiscard]] bool IsResetRetention(const RecordPath& path) const {
+    if (path.kind != RetentionRecord::kKind) return false;
+    const auto* retention = FindRecord<RetentionRecord>(path.dataset, path.id);
+    return retention != nullptr && retention->retain_count == 0 && retention->request_id.empty();
   }
 
   // Returns them in the order of their ids.

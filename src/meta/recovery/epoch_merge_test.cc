@@ -104,6 +104,14 @@ class EpochMergeTest : public ClusterTest {
     MergeEpochs();
   }
 
+  // Deletes the source's objects whose keys contain any of `key_parts`.
+  void DeleteObjects(const std::vector<std::string>& key_parts) {
+    for (const std::string& key : Require(ListSourceKeys(*source, "control/"))) {
+      if (std::ranges::any_of(key_parts, [&](const auto& part) { return key.contains(part); }))
+        Require(source->Delete(key));
+    }
+  }
+
   uint64_t GetRetainCount() { return Require(second.ListDatasets()).at(0).retain_count; }
 
   // Stores a record of `epoch` and its index entry, as an earlier release has.
@@ -287,6 +295,8 @@ TEST_F(EpochMergeTest, CollectionInOneHistoryReleasesNoPinOfTheOther) {
         Require(second.CreatePin(kDataset, 1, "run"));
         Delete(1);
       });
+  simulator.RunFor(1min);
+  EXPECT_THAT(Run(second.ReleaseHost("unknown-holders")), FailsWith(ErrorCode::kConflict));
   Require(second.ReleaseHost("unknown-holders", /*only_if_awaited=*/true));
   Collect();
   EXPECT_THAT(ListNamedPins(), ElementsAre(Pair("run", 1)));
@@ -359,6 +369,58 @@ TEST_F(EpochMergeTest, IndexEntryOfAnEarlierReleaseDoesNotMakeAVersionVisible) {
   EXPECT_THAT(ListNamedPins(), ElementsAre(Pair(StartsWith("recovered-"), 3)));
 }
 
+TEST_F(EpochMergeTest, LostCommitKeepsTheVersionsThatItHasReplaced) {
+  Delete(1);
+  Require(second.SetRetention(kDataset, 1));
+  const uint64_t number = Publish("c");
+  LoseCatalog();
+  DeleteObjects({"/versions/" + FormatSequenceNumber(number)});
+  MergeEpochs();
+  Collect();
+  ASSERT_THAT(ListNamedPins(), UnorderedElementsAre(Pair(StartsWith("recovered-"), 1),
+                                                    Pair(StartsWith("recovered-"), 2)));
+  for (const auto& [name, version] : ListNamedPins())
+    EXPECT_EQ(ReadDraftOfPin(name), version == 1 ? "a" : "b");
+}
+
+TEST_F(EpochMergeTest, CatalogNamesTheLostRecordsThatTheIndexLacks) {
+  Require(second.CreatePin(kDataset, 1, "run"));
+  Delete(1);
+  Require(second.SetRetention(kDataset, 0));
+  simulator.RunFor(10s);
+  const std::string id = FormatSequenceNumber(2);
+  DeleteObjects({"/pins/", "+pins+", "/retention/" + id, "+retention+" + id});
+  // The first attempt ends after it has erased the catalog.
+  metas[0].breakpoint.held_key_part = "recovery-fenced";
+  const auto interrupted = Start(first.Recover(/*accepts_loss=*/true));
+  simulator.RunFor(1s);
+  ASSERT_FALSE(etcd.data.entries.contains(GetDatasetHeadKey(kDataset)));
+  metas[0].service.reset();
+
+  EXPECT_THAT(Require(second.Recover(/*accepts_loss=*/true)).reset_retention_datasets,
+              ElementsAre(kDataset));
+  Collect();
+  ASSERT_THAT(ListNamedPins(), ElementsAre(Pair(StartsWith("recovered-"), 1)));
+  EXPECT_EQ(ReadDraftOfPin(ListNamedPins().front().first), "a");
+}
+
+TEST_F(EpochMergeTest, DeletionWithoutItsPinIsNoEarlierStateOfTheSource) {
+  simulator.RunFor(10s);
+  const SimInode::Entries backup = CopyEntries(GetDisk());
+  Require(second.CreatePin(kDataset, 1, "run"));
+  Delete(1);
+  Objects versions = ReadObjects();
+  std::erase_if(versions, [](const auto& object) { return !object.first.contains("/versions/"); });
+  GetDisk() = backup;
+  WriteObjects(versions);
+
+  const Result<RecoveryReport> refused = Run(second.Recover());
+  ASSERT_THAT(refused, FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(refused.error().message, HasSubstr("/pins/"));
+  Require(second.Recover(/*accepts_loss=*/true));
+  EXPECT_THAT(ListNamedPins(), ElementsAre(Pair(StartsWith("recovered-"), 1)));
+}
+
 TEST_F(EpochMergeTest, LatePinStopsTheAdoption) {
   const Objects late = WithholdChange([&] { Require(second.CreatePin(kDataset, 1, "run")); });
   ASSERT_THAT(StartAndRecover(/*accepts_loss=*/false), IsOk());
@@ -394,7 +456,7 @@ TEST_F(EpochMergeTest, BackfillOfAReplacedEpochIndexesNoLateRecord) {
 
 TEST_F(EpochMergeTest, RecordThatArrivesDuringTheMergeLeavesNoDeletionInTheNewEpoch) {
   Require(second.Recover());
-  simulator.RunFor(10s);
+  LoseCatalog();  // It would prove the commit.
   const RecordPath path =
       GetRecordPath(kDataset, VersionRecord{.number = 2, .state = VersionState::kLive});
   const std::string late_key = path.Format(ReadEpoch());
@@ -402,9 +464,10 @@ TEST_F(EpochMergeTest, RecordThatArrivesDuringTheMergeLeavesNoDeletionInTheNewEp
   for (const std::string& key : ReadObjects() | std::views::keys) {
     if (key == late_key || key.contains("+versions+" + path.id)) Require(source->Delete(key));
   }
-  metas[1].breakpoint.held_key_part = "control/roster/";  // It separates the two listings.
+  StartMeta(1);
+  metas[1].breakpoint.held_key_part = "recovery-fenced";  // It separates the two listings.
   const auto recovery = Start(second.Recover(/*accepts_loss=*/true));
-  simulator.RunFor(1s);
+  simulator.RunFor(20s);
   ASSERT_THAT(ReadObjects(), testing::Contains(testing::Key(testing::EndsWith(path.id + ".3"))));
   WriteObjects({{late_key, late_record}});
   metas[1].breakpoint.held_key_part.clear();

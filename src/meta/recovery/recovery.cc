@@ -5,6 +5,8 @@
 #include <ranges>
 #include <utility>
 
+#include "base/checksum.h"
+#include "base/serialization.h"
 #include "control/protocol.h"
 #include "meta/drafts/draft_service.h"
 #include "meta/epoch/record_index.h"
@@ -30,9 +32,7 @@ Result<EpochRecord> CheckRecoverable(const CatalogEntry& stored,
   }
   const Result<ClusterRecord> cluster = DecodeRecord<ClusterRecord>(stored.value);
   if (!cluster) return std::unexpected(cluster.error());
-  // A catalog whose first epoch never became active has served nothing, whatever its cluster id.
-  const bool is_unused = stored.revision == 0 || (cluster->state == ClusterState::kActivating &&
-                                                  cluster->epoch.number == 1);
+  const bool is_unused = stored.revision == 0 || IsCatalogUnused(*cluster);
   if (!is_unused && cluster->epoch.cluster_id != source_epoch->cluster_id) {
     return MakeError(ErrorCode::kConflict,
                      "the catalog belongs to cluster {} and the source to cluster {}: recover into "
@@ -109,6 +109,16 @@ Task<Status> CheckNoRecordIsMissing(const EpochDirectory& directory, bool has_ma
   });
 }
 
+// The source may have lost a record together with its index entry.
+Task<Status> IndexRecordsOfCatalog(CatalogBuilder& builder, const CatalogComparison& comparison) {
+  // Another epoch's catalog says nothing about the source's, unless it proves a loss.
+  if (!comparison.is_same_epoch) {
+    const Result<std::optional<RecordPath>> missing = co_await comparison.FindMissingRecord();
+    if (!missing || !*missing) co_return DiscardValue(missing);
+  }
+  co_return co_await builder.IndexLostRecords(comparison.ListMissingRecords());
+}
+
 // The recovery erases the drafts. A version that the source has lost may be published again.
 Task<Status> SaveTokensOfCopiedVersions(SourceStore& source, const MergedRecords& copies,
                                         const DatasetState& state) {
@@ -158,6 +168,7 @@ Task<Status> PrepareRecovery(CatalogClient& catalog, SourceStore& source, Catalo
       .has_record = std::bind_front(&RecordStages::Contains, &directory.records)};
   if (status && !accepts_loss)
     status = co_await CheckNoRecordIsMissing(directory, *has_marker, comparison);
+  if (status && accepts_loss) status = co_await IndexRecordsOfCatalog(builder, comparison);
   if (status) status = co_await builder.CopyRecords(is_same_epoch ? &old_datasets : nullptr);
   if (GetErrorCode(status) == ErrorCode::kStorageFull)
     co_return AddContext(status.error(),
@@ -253,6 +264,33 @@ std::unexpected<Error> MakeAbandonedPinSessionTableError(
                    session_table.current().header.epoch_number);
 }
 
+// The id is hashed, because it is untrusted.
+std::string GetReportPath(const EpochRecord& epoch, std::string_view request_id) {
+  return std::format("control/{}/recovery-report-{:016x}", epoch.id,
+                     ComputeHash64(AsBytes(request_id)));
+}
+
+// Precedes the activation, after which a repetition of the request must not recover again.
+Task<Status> SaveReport(SourceStore& source, const CatalogBuilder& builder,
+                        const std::string& request_id) {
+  if (request_id.empty()) co_return {};
+  const Status status = co_await source.Put(GetReportPath(builder.new_epoch(), request_id),
+                                            std::vector(1, Serialize(builder.report())),
+                                            {.scheduling = {.priority = Priority::kDemand}});
+  co_return GetErrorCode(status) == ErrorCode::kStorageFull ? Status() : status;
+}
+
+// Returns the report if the request `request_id` has begun `epoch`, and otherwise its number.
+Task<Result<wire::RecoverReplyT>> AnswerOutdatedRequest(SourceStore& source,
+                                                        const EpochRecord& epoch,
+                                                        const std::string& request_id) {
+  const Result<Buffer> report = co_await source.Get(GetReportPath(epoch, request_id));
+  if (GetErrorCode(report) == ErrorCode::kNotFound)
+    co_return wire::RecoverReplyT{.epoch_number = epoch.number};
+  co_return report.and_then(
+      [](const Buffer& bytes) { return Deserialize<wire::RecoverReplyT>(bytes.span()); });
+}
+
 }  // namespace
 
 Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaConfig& config,
@@ -266,7 +304,7 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   const Result<EpochRecord> old_epoch = CheckRecoverable(*stored, *source_epoch);
   if (!old_epoch) co_return std::unexpected(old_epoch.error());
   if (request.epoch_number.value_or(old_epoch->number) != old_epoch->number)
-    co_return wire::RecoverReplyT{.epoch_number = old_epoch->number};
+    co_return co_await AnswerOutdatedRequest(source, *old_epoch, request.request_id);
   Status status = co_await CheckEpochMatchesDisk(source, *stored, *old_epoch);
   if (!status) co_return co_await ExplainRefusal(catalog, *stored, status.error());
   const Takeover takeover{runtime, config, catalog, source, *old_epoch};
@@ -316,6 +354,8 @@ Task<Result<wire::RecoverReplyT>> RecoverCatalog(Runtime& runtime, const MetaCon
   TaskGroup heartbeats;
   co_await takeover.WaitForLeases(session_table.current().header, heartbeats);
   builder.BuildEntries();
+  status = co_await SaveReport(source, builder, request.request_id);
+  if (!status) co_return std::unexpected(status.error());
   for (const auto chunk : builder.entries() | std::views::chunk(kMaxKeysPerTransaction)) {
     reply = co_await new_catalog.Execute({.puts = std::ranges::to<std::vector>(chunk)});
     if (!reply) co_return std::unexpected(reply.error());

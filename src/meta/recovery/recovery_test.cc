@@ -188,7 +188,7 @@ TEST_F(RecoveryTest, NodeThatLostItsStateWithTheCatalogNeedsAnOperator) {
   EXPECT_THAT(Require(client.GetClusterStatus()).awaited_hosts, ElementsAre("host"));
   EXPECT_EQ(Collect().version_count, 0);
 
-  Require(client.ReleaseHost("host"));
+  Require(client.ReleaseHost("host", /*only_if_awaited=*/true));
   // The live client has registered its pin again, and keeps it.
   EXPECT_EQ(Collect().version_count, 1);
   EXPECT_TRUE(IsIntact(direct_plan.manifest_root));
@@ -421,10 +421,37 @@ TEST_F(RecoveryTest, RecordsDetectASnapshotThatLacksACommit) {
 TEST_F(RecoveryTest, AnotherClustersCatalogIsNeitherUsedNorChanged) {
   const CatalogData foreign_catalog = TestCluster(2).etcd.data;
   Publish("a");
+  const std::vector<std::string> blobs = ListBlobs();
   RestoreCatalog(foreign_catalog);
-  ExpectCollectionToBeRefused();
+  const Result<CollectionReport> report = Run(client.CollectGarbage(false));
+  ASSERT_THAT(report, FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(report.error().message, HasSubstr("correct the [source] or [etcd] table"));
+  const ClusterStatus status = Require(client.GetClusterStatus());
+  EXPECT_FALSE(status.needs_recovery);
+  EXPECT_THAT(status.problems, ElementsAre(HasSubstr("belongs to cluster")));
+  EXPECT_EQ(ListBlobs(), blobs);
   EXPECT_THAT(Run(client.Recover()), FailsWith(ErrorCode::kConflict));
   EXPECT_EQ(etcd.data.entries, foreign_catalog.entries);
+}
+
+TEST(RecoveryFailoverTest, OneCallBeginsOneEpochWhicheverStepFails) {
+  size_t step_count = 0;
+  for (;; step_count += 3) {
+    SCOPED_TRACE(step_count);
+    TestCluster cluster;
+    cluster.Publish("a");
+    cluster.Require(cluster.second.SetRetention(kDataset, 2));
+    for (const std::string& key : cluster.Require(ListSourceKeys(*cluster.source, "control/"))) {
+      if (key.contains("/retention/")) cluster.Require(cluster.source->Delete(key));
+    }
+    const auto report = cluster.InterleaveAtStep(
+        step_count, cluster.first.Recover(/*accepts_loss=*/true), [&] { cluster.StartMeta(0); });
+    if (!report) break;
+    ASSERT_THAT(*report, IsOk());
+    EXPECT_THAT((*report)->reset_retention_datasets, ElementsAre(kDataset));
+    EXPECT_EQ(cluster.Require(ReadCurrentEpoch(*cluster.source)).value_or(EpochRecord()).number, 2);
+  }
+  EXPECT_GT(step_count, 50);
 }
 
 // A rollback during the first start lets two metadata nodes choose different cluster ids.
