@@ -152,8 +152,10 @@ class Client {
 
   // Hides the version from new readers. Pinned readers continue.
   [[nodiscard]] Status DeleteVersion(std::string_view dataset, uint64_t version) const;
-  // Keeps only the newest `retain_count` versions from now on, or all if it is 0.
-  [[nodiscard]] Status SetRetention(std::string_view dataset, uint64_t retain_count) const;
+  // Keeps only the newest `retain_count` versions from now on, or all if it is 0. A job passes its
+  // newest checkpoint as `job_version`, and gets kConflict if another job has succeeded it.
+  [[nodiscard]] Status SetRetention(std::string_view dataset, uint64_t retain_count,
+                                    uint64_t job_version = 0) const;
   // Declares that the newest objects are a finished save, so that retention may delete the partial
   // versions before it. Publishes them as a complete version, unless the latest version is one.
   [[nodiscard]] Result<VersionInfo> MarkComplete(std::string_view dataset) const;

@@ -86,10 +86,10 @@ void BindAdministrationMethods(nb::class_<Client>& binding) {
               [](const Client& client, std::string_view dataset, uint64_t version) {
                 CallBlocking([&] { return client.DeleteVersion(dataset, version); });
               });
-  binding.def("set_retention",
-              [](const Client& client, std::string_view dataset, uint64_t retain_count) {
-                CallBlocking([&] { return client.SetRetention(dataset, retain_count); });
-              });
+  binding.def("set_retention", [](const Client& client, std::string_view dataset,
+                                  uint64_t retain_count, uint64_t job_version) {
+    CallBlocking([&] { return client.SetRetention(dataset, retain_count, job_version); });
+  });
   binding.def("mark_complete", [](const Client& client, std::string_view dataset) {
     return ConvertRecord(CallBlocking([&] { return client.MarkComplete(dataset); }));
   });

@@ -174,7 +174,7 @@ class Client:
     def set_retention(self, dataset: str, retain_count: int) -> None:
         """Keep only the newest `retain_count` versions from now on, or all if it is 0."""
         require_at_least(0, retain_count=retain_count)
-        self._native.set_retention(dataset, retain_count)
+        self._native.set_retention(dataset, retain_count, 0)
 
     def mark_complete(self, dataset: str) -> records.VersionInfo:
         """Declare the newest objects a finished save, so that retention may delete earlier ones.

@@ -749,10 +749,12 @@ Task<Status> MetaClient::DeleteVersion(std::string dataset, uint64_t version) {
   co_return DiscardValue(co_await service_->Call(kDeleteVersion, request));
 }
 
-Task<Status> MetaClient::SetRetention(std::string dataset, uint64_t retain_count) {
+Task<Status> MetaClient::SetRetention(std::string dataset, uint64_t retain_count,
+                                      uint64_t job_version) {
   wire::RetentionRequestT request{.dataset = dataset,
                                   .retain_count = retain_count,
-                                  .request_id = GenerateId(runtime_.random())};
+                                  .request_id = GenerateId(runtime_.random()),
+                                  .job_version = job_version};
   // Only this loop renews the counters, so a delayed duplicate never replaces a later setting.
   for (Status status;;) {
     const Result<wire::VersionListT> counters = co_await ReadDatasetCounters(*service_, dataset);

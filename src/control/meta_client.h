@@ -146,7 +146,7 @@ class MetaClient {
   // See Client::ResolveUniquePath.
   Task<Result<uint64_t>> FindUniqueVersion(std::string dataset, std::string draft);
   Task<Status> DeleteVersion(std::string dataset, uint64_t version);
-  Task<Status> SetRetention(std::string dataset, uint64_t retain_count);
+  Task<Status> SetRetention(std::string dataset, uint64_t retain_count, uint64_t job_version = 0);
 
   Task<Result<CollectionReport>> CollectGarbage(bool is_dry_run);
   Task<Status> AdoptInheritedData(std::string epoch_id);

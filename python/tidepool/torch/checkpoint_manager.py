@@ -188,7 +188,7 @@ class CheckpointManager:
             if (job.get_status().durable_step or 0) < save_number:
                 raise ConflictError(f"the save of step {self._saved_step} has failed: repeat it")
             self._published_save_number = save_number
-            self._apply_retention()
+            self._apply_retention(number)
         elif not (number := self._find_restored_version()):
             raise NotFoundError(
                 f"this manager has neither saved to {self.dataset!r} nor restored a durable "
@@ -402,8 +402,7 @@ class CheckpointManager:
         try:
             with contextlib.suppress(NotFoundError):  # There was no durable save.
                 if job:
-                    job.wait_for_version()
-                    self._apply_retention()
+                    self._apply_retention(job.wait_for_version())
         finally:
             if self._close_job:
                 self._close_job()
@@ -481,7 +480,7 @@ class CheckpointManager:
         if (number := self._job.get_status().durable_version) > self._retention_version:
             self._retention_version = number
             with contextlib.suppress(RetryableError):
-                self._apply_retention()
+                self._apply_retention(number)
 
     def _allocate(self, sizes: list[tuple[str, int]]) -> tuple[memoryview, list[int]]:
         """Return memory for a save that cannot be a snapshot, so that `wait` can publish it."""
@@ -499,11 +498,13 @@ class CheckpointManager:
         datasets = self._client.list_datasets()
         current = next((info.retain_count for info in datasets if info.name == self.dataset), 0)
         if current > 0 and (count == 0 or count > current):
-            self._apply_retention()
+            self._client.set_retention(self.dataset, count)
+            self._pending_retain_count = None
         self._is_retention_extended = True
 
-    def _apply_retention(self) -> None:
-        """A lower count could delete the restored version, unless this attempt has a newer one."""
-        if self._pending_retain_count is not None:
-            self._client.set_retention(self.dataset, self._pending_retain_count)
-            self._pending_retain_count = None
+    def _apply_retention(self, own_version: int) -> None:
+        """Before `own_version`, a lower count could delete the restored version."""
+        if (count := self._pending_retain_count) is not None:
+            with contextlib.suppress(ConflictError):  # The next own version repeats it.
+                self._client._native.set_retention(self.dataset, count, own_version)
+                self._pending_retain_count = None

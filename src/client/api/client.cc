@@ -159,8 +159,9 @@ Status Client::DeleteVersion(std::string_view dataset, uint64_t version) const {
   return CallMeta(*impl_, &MetaClient::DeleteVersion, dataset, version);
 }
 
-Status Client::SetRetention(std::string_view dataset, uint64_t retain_count) const {
-  return CallMeta(*impl_, &MetaClient::SetRetention, dataset, retain_count);
+Status Client::SetRetention(std::string_view dataset, uint64_t retain_count,
+                            uint64_t job_version) const {
+  return CallMeta(*impl_, &MetaClient::SetRetention, dataset, retain_count, job_version);
 }
 
 Result<CollectionReport> Client::CollectGarbage(bool is_dry_run) const {

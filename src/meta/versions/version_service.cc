@@ -26,8 +26,14 @@ bool HasUnstartedDeletions(const DatasetState& state) {
 
 wire::VersionListT ListOpenDrafts(const DatasetState& state, const CatalogEntry& job_entry) {
   wire::VersionListT list{.unpublished_attempt = FindUnpublishedAttempt(state, job_entry.value)};
+  // A job's successor waits for an upload until its version is visible.
+  const auto* committing = state.FindLastRecord<VersionRecord>([](const VersionRecord& version) {
+    return version.state == VersionState::kCommitting && ParseUploadToken(version.token);
+  });
   for (const DraftRecord& draft : state.GetRecords<DraftRecord>()) {
-    if (draft.state != DraftState::kOpen) continue;
+    if (draft.state != DraftState::kOpen &&
+        draft.attempt != (committing == nullptr ? "" : committing->attempt))
+      continue;
     list.open_drafts.push_back({.attempt = draft.attempt,
                                 .name = draft.name,
                                 .is_checkpoint = draft.is_checkpoint,
@@ -35,6 +41,22 @@ wire::VersionListT ListOpenDrafts(const DatasetState& state, const CatalogEntry&
                                 .created_at_ms = draft.created_at_ms});
   }
   return list;
+}
+
+// Refuses the request of a job that a later checkpoint or attempt has replaced.
+Status CheckJobIsCurrent(const DatasetTransaction& transaction, uint64_t job_version) {
+  if (job_version == 0) return {};
+  const DatasetState& state = transaction.state();
+  const auto* later = state.FindLastRecord<VersionRecord>([&](const VersionRecord& version) {
+    return version.number > job_version && version.is_checkpoint && !version.is_partial;
+  });
+  if (later == nullptr &&
+      FindUnpublishedAttempt(state, transaction.GetValue(GetSnapshotJobKey(state.name))) == 0) {
+    return {};
+  }
+  return MakeError(ErrorCode::kConflict,
+                   "a later checkpoint or job has followed version {} of dataset '{}'", job_version,
+                   state.name);
 }
 
 // Returns the setting that has replaced the one with `sequence`, possibly in an earlier epoch.
@@ -176,7 +198,10 @@ Task<Status> VersionService::SetRetention(wire::RetentionRequestT request) {
         current.sequence != previous_sequence) {
       return current;
     }
-    const Result<uint64_t> sequence = GetNextNumber(context_.epoch(), current.sequence);
+    const Result<uint64_t> sequence =
+        CheckJobIsCurrent(transaction, request.job_version).and_then([&] {
+          return GetNextNumber(context_.epoch(), current.sequence);
+        });
     if (!sequence) return std::unexpected(sequence.error());
     DatasetHead& head = transaction.MutateHead();
     head.requested_retention_sequence = *sequence;
@@ -188,7 +213,8 @@ Task<Status> VersionService::SetRetention(wire::RetentionRequestT request) {
   };
   Result<RetentionRecord> setting;
   for (bool is_pending = true; is_pending; is_pending = setting->is_pending) {
-    setting = co_await context_.datasets.UpdateRecords(request.dataset, 1, set_retention);
+    setting = co_await context_.datasets.UpdateRecords(request.dataset, 1, set_retention,
+                                                       {GetSnapshotJobKey(request.dataset)});
     if (!setting) co_return std::unexpected(setting.error());
     const Status status = co_await context_.records.RollForward(request.dataset);
     // Equal concurrent settings share one record. A duplicate cannot apply once its number is used.

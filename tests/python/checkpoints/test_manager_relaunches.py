@@ -85,6 +85,29 @@ def test_publish_step_does_not_repeat_a_save_whose_description_failed(client, da
         assert manager.publish_step(1, state).number == 1
 
 
+@pytest.mark.parametrize("is_delayed_past_saves", [False, True])
+def test_replaced_manager_does_not_apply_its_retention(
+    client, dataset, monkeypatch, is_delayed_past_saves
+):
+    with CheckpointManager(dataset, retain_count=5) as first:
+        first.publish_step(0, {"step": 0})
+    outdated = CheckpointManager(dataset, retain_count=1)
+    successor = CheckpointManager(dataset, retain_count=10)
+    apply_retention, delayed_calls = outdated._apply_retention, []
+    monkeypatch.setattr(outdated, "_apply_retention", lambda *call: delayed_calls.append(call))
+    outdated.restore({"step": 0})
+    outdated.publish_step(1, {"step": 1})
+
+    with successor:
+        successor.restore({"step": 0})
+        for step in (2, 3, 4):
+            if step == (4 if is_delayed_past_saves else 2):
+                apply_retention(*delayed_calls[-1])
+            successor.publish_step(step, {"step": step})
+
+    assert list_names(client, dataset) == [f"step-{step}" for step in range(5)]
+
+
 def test_plain_save_applies_the_retention(client, dataset):
     with CheckpointManager(dataset, durable_every_steps=10**6, retain_count=1) as manager:
         manager.save(1, {"step": 1}, durable=True)
