@@ -121,21 +121,18 @@ def test_plain_save_applies_the_retention(client, dataset):
         wait_until(is_retention_applied)
 
 
-def test_fallback_refuses_rank_state_that_a_lost_snapshot_has_overwritten(
-    dataset, start_ranks, tmp_path, monkeypatch
-):
+@pytest.fixture
+def create_manager(dataset, start_ranks, tmp_path):
+    """Returns managers of one rank, for a dataset whose version is of two."""
     (tmp_path / "job.py").write_text(TWO_RANK_JOB)
     assert [rank.wait() for rank in start_ranks(2, tmp_path / "job.py", dataset)] == [0, 0]
+    return lambda: CheckpointManager(dataset, durable_every_steps=1000, rank_state=["residual"])
 
-    def create_manager():
-        return CheckpointManager(dataset, durable_every_steps=1000, rank_state=["residual"])
 
-    def create_state(value):
-        return {"weight": torch.full((4,), value), "residual": torch.full((4,), value)}
-
-    with create_manager() as manager:
-        manager.restore(create_state(0.0), version=1)
-        manager.save(2, create_state(2.0))
+def save_snapshot_whose_load_fails(manager, state, monkeypatch):
+    with manager:
+        manager.restore({"weight": torch.zeros(4)}, version=1)
+        manager.save(2, state)
         assert manager.wait_for_snapshot() == 2
     read_items = StateLoader.read_items
 
@@ -145,6 +142,15 @@ def test_fallback_refuses_rank_state_that_a_lost_snapshot_has_overwritten(
         raise tidepool.NotFoundError("no holder has the last piece")
 
     monkeypatch.setattr(StateLoader, "read_items", lose_last_piece)
+
+
+def test_fallback_refuses_rank_state_that_a_lost_snapshot_has_overwritten(
+    create_manager, monkeypatch
+):
+    def create_state(value):
+        return {"weight": torch.full((4,), value), "residual": torch.full((4,), value)}
+
+    save_snapshot_whose_load_fails(create_manager(), create_state(2.0), monkeypatch)
     with (
         pytest.warns(UserWarning, match="skipping snapshot"),
         pytest.raises(tidepool.MalformedDataError, match="residual"),
@@ -154,3 +160,13 @@ def test_fallback_refuses_rank_state_that_a_lost_snapshot_has_overwritten(
     with create_manager() as manager:
         assert manager.restore(state := create_state(7.0)) == RestoredCheckpoint(1, 1)
     assert (state["weight"].tolist(), state["residual"].tolist()) == ([1] * 4, [7] * 4)
+
+
+def test_fallback_keeps_rank_state_of_which_only_a_copy_was_filled(create_manager, monkeypatch):
+    def create_state(seed):
+        return {"weight": torch.zeros(4), "residual": torch.Generator().manual_seed(seed)}
+
+    save_snapshot_whose_load_fails(create_manager(), create_state(2), monkeypatch)
+    with create_manager() as manager, pytest.warns(UserWarning, match="skipping snapshot"):
+        assert manager.restore(state := create_state(7)) == RestoredCheckpoint(1, 1)
+    assert state["residual"].initial_seed() == 7

@@ -43,6 +43,17 @@ class LoadProgress:
     is_reading: bool = True  # Rather than running the program's methods.
     has_changed_state: bool = False
     changed_paths: set[ItemPath] = dataclasses.field(default_factory=set)  # On this rank.
+    # The targets of reads, which may be only the copies that a `state_dict` has returned.
+    filled_chunks: dict[ItemPath, LocalChunk] = dataclasses.field(default_factory=dict)
+
+    def find_changed_paths(self, chunks: Sequence[LocalChunk]) -> set[ItemPath]:
+        """Return the paths that earlier loads have changed in the state that has `chunks`."""
+        return self.changed_paths | {
+            item.path
+            for _, item, value in chunks
+            if (filled := self.filled_chunks.get(item.path))
+            and (item.encoding is not Encoding.ARRAY or value.data_ptr() == filled.value.data_ptr())
+        }
 
 
 def _describe_item(item: Item) -> str:
@@ -83,7 +94,7 @@ class StateLoader:
         self._aliases: list[
             tuple[LocalChunk, LocalChunk]
         ] = []  # The second has a temporary tensor.
-        self.tensor_paths: set[ItemPath] = set()  # Of the tensors that are filled in place.
+        self.filled_chunks: dict[ItemPath, LocalChunk] = {}  # The tensors that are read in place.
         self.replaced_names: list[str] = []  # Leaves that become the containers of saved items.
 
     def plan_reads(self, chunks: Sequence[LocalChunk]) -> None:
@@ -117,10 +128,11 @@ class StateLoader:
     def require_loaded(self, paths: set[ItemPath]) -> None:
         """Raise on all ranks unless the plan replaces `paths`, which a lost load has changed."""
         with self._communicator.share_errors():
-            if kept_paths := paths - self.tensor_paths - self._values.keys():
+            if kept_paths := paths - self.filled_chunks.keys() - self._values.keys():
                 raise MalformedDataError(
                     f"a lost checkpoint has overwritten {min(map(format_name, kept_paths))!r}, and "
-                    "the previous one does not replace it: restart the job to load that one"
+                    "the previous one does not replace it: restart the job, and pass version= "
+                    "if the lost one is a version"
                 )
 
     def read_items(self) -> list[Leaf]:
@@ -245,7 +257,7 @@ class StateLoader:
             if (first := self._chunks_by_memory.setdefault(memory, chunk)) is not chunk:
                 target = torch.empty(target.shape, dtype=target.dtype, device=target.device)
                 self._aliases.append((first, chunk._replace(value=target)))
-        self.tensor_paths.add(item.path)
+        self.filled_chunks[item.path] = chunk
         self._reader.add_tensor(name, source_rank, target, item.get_chunk(self._communicator.rank))
 
     def _add_absent_item(self, name: str, request_count: int) -> list[str]:
@@ -362,11 +374,11 @@ def load_state(
     loader = StateLoader(communicator, finder, checkpoint, tree, options)
     loader.plan_reads(chunks)
     if progress.has_changed_state:
-        loader.require_loaded(progress.changed_paths)
+        loader.require_loaded(progress.find_changed_paths(chunks))
     progress.is_reading = progress.has_changed_state = True
-    progress.changed_paths |= loader.tensor_paths
+    progress.filled_chunks |= loader.filled_chunks
     values = loader.read_items()
-    progress.changed_paths.update(path for path, _ in values)
+    progress.changed_paths.update(loader.filled_chunks, (path for path, _ in values))
     progress.is_reading = False
     with communicator.share_errors():
         tree.apply_values(values, loader.replaced_names)
