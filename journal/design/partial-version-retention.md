@@ -27,7 +27,7 @@ reference little else: the test with five saves by URL retains N + 1 checkpoints
 ## Marking a version
 
 `publish(dataset, base="latest").commit(is_partial=False)` already did it, but not from the command line, and each repetition, as by every
-rank or after a timeout, would count as a save and displace a real one. `mark-complete` does nothing if the latest version is complete.
+rank or after a timeout, would count as a save and displace a real one. `mark-complete` does nothing if the latest version is complete, [unless fsspec stored it](../bugs/mark-after-checkpoint-is-ignored.md).
 The service [refuses a mark of a version that is no longer the latest](../bugs/mark-completes-another-version.md). It takes no version number, because a commit on a numbered base would revert later writes.
 
 ## Showing the wait
@@ -73,6 +73,10 @@ They have the operation `append`, because the service cannot recognize one witho
 
 Of several saves without a mark, the newest whole one can expire if killed attempts, with checkpoints between them, have since overwritten or removed
 every file. Rewritten logs make the same commits. The state before the first overwrite stays.
+
+A model-run tester found three more limits. Removals share one hash, so beside rotated files one killed overwrite that begins with a removal can expire an unmarked save.
+The cost has no bound if the rewritten files have new names: `CSVLogger` keeps two more checkpoints for each launch (13 of 18, against 3 before), and a new zarr group in each epoch keeps all.
+`status` does not count those. We kept the rule, because its cost is space that a mark frees, and the old rule lost data. Untried: omitting an overwrite of a file that the preceding checkpoint lacks.
 
 ## Tests
 

@@ -9,6 +9,8 @@
 namespace tidepool {
 namespace {
 
+constexpr int kMaxMarkAttemptCount = 32;
+
 // An empty `draft` matches every version.
 Result<uint64_t> FindNewestNumber(const std::vector<VersionInfo>& versions,
                                   std::string_view dataset, std::string_view draft) {
@@ -30,6 +32,20 @@ Result<Draft> BeginRollback(const Client& client, std::string_view dataset, uint
 
 Result<VersionInfo> OpenLatestInfo(const Client& client, std::string_view dataset) {
   return client.Open(dataset).transform([](const Version& version) { return version.GetInfo(); });
+}
+
+// A checkpoint that fsspec has stored is complete, but may inherit the files of another save.
+bool NeedsMark(const VersionInfo& version) {
+  return version.is_partial || version.draft.starts_with("transaction-") ||
+         version.draft.starts_with("mv-");
+}
+
+// Returns the last of the appends that directly follow `version`, which are part of no save.
+VersionInfo SkipAppends(const std::vector<VersionInfo>& versions, VersionInfo version) {
+  for (const VersionInfo& info : versions) {
+    if (info.number == version.number + 1 && info.draft.starts_with("append-")) version = info;
+  }
+  return version;
 }
 
 Result<VersionInfo> PublishMark(const Client& client, const VersionInfo& version) {
@@ -102,22 +118,28 @@ Result<VersionInfo> Client::RollBack(const DatasetPath& path) const {
 
 Result<VersionInfo> Client::MarkComplete(std::string_view dataset) const {
   const Result<VersionInfo> latest = OpenLatestInfo(*this, dataset);
-  // A duplicate would displace an earlier save from the retention.
-  if (!latest || !latest->is_partial) return latest;
-  const Result<VersionInfo> mark = PublishMark(*this, *latest);
-  if (GetErrorCode(mark) != ErrorCode::kConflict && GetErrorCode(mark) != ErrorCode::kNotFound)
-    return mark;
-  const Result<std::vector<VersionInfo>> versions = ListVersions(dataset);
-  if (!versions) return std::unexpected(versions.error());
-  // A concurrent call, such as that of another rank, may have marked the same version.
-  for (const VersionInfo& info : *versions) {
-    if (info.number > latest->number && !info.is_partial && info.content_id == latest->content_id)
-      return info;
+  if (!latest || !NeedsMark(*latest)) return latest;
+  VersionInfo target = *latest;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Result<VersionInfo> mark = PublishMark(*this, target);
+    if (GetErrorCode(mark) != ErrorCode::kConflict && GetErrorCode(mark) != ErrorCode::kNotFound)
+      return mark;
+    const Result<std::vector<VersionInfo>> versions = ListVersions(dataset);
+    if (!versions) return std::unexpected(versions.error());
+    const uint64_t previous_number = target.number;
+    target = SkipAppends(*versions, std::move(target));
+    // A concurrent call, such as that of another rank, may have marked the same version.
+    for (const VersionInfo& info : *versions) {
+      if (info.number > target.number && !info.is_partial && info.content_id == target.content_id)
+        return info;
+    }
+    if (target.number == previous_number || attempt_count == kMaxMarkAttemptCount) {
+      return MakeError(
+          ErrorCode::kConflict,
+          "cannot mark {}@{} complete; repeat the call when no save is unfinished. Cause: {}",
+          dataset, latest->number, mark.error().message);
+    }
   }
-  return MakeError(
-      ErrorCode::kConflict,
-      "cannot mark {}@{} complete; repeat the call when no save is unfinished. Cause: {}", dataset,
-      latest->number, mark.error().message);
 }
 
 Result<std::vector<VersionUsage>> Client::MeasureUsage(std::string_view dataset,

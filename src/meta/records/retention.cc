@@ -125,6 +125,14 @@ RetentionCounter::RetentionCounter(const DatasetState& state, uint64_t retain_co
 }
 
 bool RetentionCounter::AddVersion(const VersionRecord& version) {
+  // A complete version and its mark are one save.
+  if (!version.is_partial && marked_number_ != 0 && version.number == marked_number_) return true;
+  const bool is_retained = CountVersion(version);
+  if (is_retained && version.is_whole) marked_number_ = version.parent_version;
+  return is_retained;
+}
+
+bool RetentionCounter::CountVersion(const VersionRecord& version) {
   const bool lacks_complete_successors = complete_count_ < retain_count_;
   const bool lacks_whole_successor = !has_whole_successor_;
   ++version_count_;

@@ -33,6 +33,7 @@ class RetentionCounter {
   [[nodiscard]] uint64_t held_count() const { return held_count_; }
 
  private:
+  bool CountVersion(const VersionRecord& version);
   bool IsAroundOverwrite(const VersionRecord& version);
 
   const DatasetState& state_;
@@ -41,6 +42,7 @@ class RetentionCounter {
   uint64_t complete_count_ = 0;
   uint64_t held_count_ = 0;
   bool has_whole_successor_ = false;
+  uint64_t marked_number_ = 0;             // The parent of the last retained mark.
   std::vector<uint64_t> changed_numbers_;  // Sorted.
   // The end of each range of version numbers by its beginning. It is computed on demand.
   std::optional<std::map<uint64_t, uint64_t>> overwrite_ranges_;

@@ -253,6 +253,40 @@ def test_concurrent_marks_publish_one_version(file_system, client, dataset):
     assert not client.list_drafts(dataset)
 
 
+def test_mark_after_a_checkpoint_protects_its_save(file_system, client, dataset, list_contents):
+    save_checkpoint(file_system, dataset, 0)
+    client.set_retention(dataset, 2)
+    for step in (1, 2, 3):
+        file_system.pipe({f"{dataset}/{key}": b"%d" % step for key in "ab"})
+        save_checkpoint(file_system, dataset, step)
+        assert client.mark_complete(dataset) == client.mark_complete(dataset)
+    assert {item["last.ckpt"] for item in list_contents()} == {b"2", b"3"}
+
+    for step in range(4, 9):
+        file_system.pipe(f"{dataset}/a", b"%d" % step)
+        save_checkpoint(file_system, dataset, step)
+    assert (b"3", b"3") in [(item["a"], item["b"]) for item in list_contents()]
+
+
+def test_marks_succeed_beside_appends(file_system, client, dataset):
+    def append_lines():
+        while not is_finished.wait(0.1):
+            with file_system.open(f"{dataset}/log", "ab") as file:
+                file.write(b"line\n")
+
+    is_finished = threading.Event()
+    file_system.touch(f"{dataset}/log")
+    with ThreadPoolExecutor() as pool:
+        logger = pool.submit(append_lines)
+        try:
+            for step in range(20):
+                file_system.pipe(f"{dataset}/a", b"%d" % step)
+                assert not client.mark_complete(dataset).is_partial
+        finally:
+            is_finished.set()
+        logger.result()
+
+
 def test_delayed_mark_does_not_complete_a_later_save(file_system, client, dataset, list_contents):
     file_system.pipe({f"{dataset}/{key}": b"old" for key in "ab"})
     client.set_retention(dataset, 1)
