@@ -24,6 +24,7 @@ inline bool IsControlJob(uint64_t job_id) {
 // Returns the scheduling parameters of a request for `key`, or for the keys that start with it.
 inline SchedulingParameters GetSchedulingParametersOfKey(std::string_view key,
                                                          SchedulingParameters requested = {}) {
+  if (IsControlJob(requested.job_id)) requested.job_id = 0;
   if (key.starts_with(kControlPrefix))
     requested.job_id =
         key.starts_with(kPinSessionTablePrefix) ? kPinSessionTableJobId : kRecordJobId;

@@ -153,6 +153,13 @@ TEST_F(BackpressureTest, DataReadsDelayNoControlRequest) {
   }
 }
 
+TEST_F(BackpressureTest, DataReadCannotClaimAControlJob) {
+  limiter().SetLimits({.read_rate = kReadSize});
+  Reader& reader = AddReader(UINT64_MAX);
+  simulator_.Run(ReadBlob(reader));
+  EXPECT_NEAR(ToSeconds(reader.latencies.front()), 1, 0.1);
+}
+
 TEST_F(BackpressureTest, DataReadsAreChargedForControlBytes) {
   ASSERT_TRUE(PutObject("control/roster/1", content_));
   limiter().SetLimits({.read_rate = kReadSize});

@@ -48,6 +48,18 @@ bool IsBelowDirectory(const std::filesystem::path& path, const std::filesystem::
                        .starts_with(prefix);
 }
 
+// Returns the directories that follow `boundary` in byte order, but precede it in a store that
+// lists directory by directory: "a/" for "a-b". A range's own listing cannot be trusted with them.
+std::vector<std::string> GetAmbiguousDirectories(std::string_view prefix,
+                                                 std::string_view boundary) {
+  std::vector<std::string> keys;
+  for (size_t length = prefix.size() + 1; length < boundary.size(); ++length) {
+    if (static_cast<unsigned char>(boundary[length]) < '/')
+      keys.push_back(std::format("{}/", boundary.substr(0, length)));
+  }
+  return keys;
+}
+
 bool DividesListing(const ImportOptions& options) {
   return options.shard_depth > 0 || !options.shard_boundaries.empty();
 }
@@ -195,13 +207,23 @@ class Importer {
       listing.is_shallow = true;  // MinIO can end a recursive listing with `start_after` early.
       if (index > 0) listing.start_after = location.prefix + names[index - 1];
       const std::string max_key = index < names.size() ? location.prefix + names[index] : "";
-      const Result<bool> has_entries = co_await SubmitBucketPrefix(pool, listing, max_key);
-      if (!has_entries) co_return has_entries;
+      if (const Status status = co_await SubmitBucketRange(pool, listing, max_key); !status)
+        co_return std::unexpected(status.error());
     }
     location.page_size = 1;
     co_return (co_await source_.List(location)).transform([](const auto& page) {
       return !page.empty();
     });
+  }
+
+  Task<Status> SubmitBucketRange(TaskPool& pool, const SourceListing& listing,
+                                 const std::string& max_key) {
+    Status status = DiscardValue(co_await SubmitBucketPrefix(pool, listing, max_key));
+    for (const std::string& key : GetAmbiguousDirectories(listing.prefix, listing.start_after)) {
+      if (status && (max_key.empty() || key <= max_key))
+        status = co_await SubmitSubdirectory(pool, listing.store, key);
+    }
+    co_return status;
   }
 
   // Returns whether the listing has an entry. A MinIO that restarts between two pages can end a
@@ -238,8 +260,11 @@ class Importer {
   Task<Result<size_t>> SubmitLaterObjects(TaskPool& pool, SourceListing listing,
                                           const std::string& max_key, SubmittedEntries& submitted) {
     const SubmittedEntries previous = submitted;
-    const auto is_marker = [&](const SourceObject& entry) {
-      return IsDirectoryMarker(entry) && !IsSubdirectory(listing, entry);
+    std::vector<std::string> ambiguous_keys = GetAmbiguousDirectories(listing.prefix, max_key);
+    ambiguous_keys.append_range(GetAmbiguousDirectories(listing.prefix, listing.start_after));
+    const auto is_ignored = [&](const SourceObject& entry) {
+      return IsSubdirectory(listing, entry) ? std::ranges::contains(ambiguous_keys, entry.key)
+                                            : IsDirectoryMarker(entry);
     };
     const auto is_submitted = [&](const SourceObject& entry) {
       return entry.key <= previous.highest_key;
@@ -256,7 +281,7 @@ class Importer {
                             "omit that option",
                             listing.store);
       }
-      std::erase_if(*page, is_marker);
+      std::erase_if(*page, is_ignored);
       skipped_count += std::erase_if(*page, is_submitted);
       // In another order, a listing that ends early also omits keys below its highest one.
       if (listing.cursor.is_unordered && skipped_count > previous.count)

@@ -15,6 +15,15 @@ KEYS = [
 ]
 
 
+def select_entries(query):
+    start_after = query.get("start-after", "") * ("continuation-token" not in query)
+    keys = [key for key in KEYS if key.startswith(query.get("prefix", ""))]
+    keys = [key for key in keys if key.split("/") > start_after.split("/")]
+    if "delimiter" not in query:
+        return keys
+    return list(dict.fromkeys("".join(key.partition("/")[:2]) for key in keys))
+
+
 def make_handler_class(first_listing_length=None):
     """Only listings differ from MinIO. The first can end early, without a sign of that."""
     listing_count = 0
@@ -27,11 +36,14 @@ def make_handler_class(first_listing_length=None):
                 return self.forward_request()
             start = int(query.get("continuation-token", 0))
             listing_count += start == 0
-            keys = KEYS[: first_listing_length if listing_count == 1 else None]
+            keys = select_entries(query)[: first_listing_length if listing_count == 1 else None]
             end = start + int(query["max-keys"])
             body = f"<IsTruncated>{str(end < len(keys)).lower()}</IsTruncated>"
             body += f"<NextContinuationToken>{end}</NextContinuationToken>" * (end < len(keys))
             for key in keys[start:end]:
+                if key.endswith("/"):
+                    body += f"<CommonPrefixes><Prefix>{key}</Prefix></CommonPrefixes>"
+                    continue
                 body += f"<Contents><Key>{key}</Key><Size>1</Size><ETag>1</ETag>"
                 body += "<LastModified>2020-01-01T00:00:00.000Z</LastModified></Contents>"
             body = f"<ListBucketResult>{body}</ListBucketResult>".encode()
@@ -76,8 +88,16 @@ def test_listing_that_ends_early_is_refused(run_import):
     assert "had further objects" in result.stderr
 
 
-def test_shard_boundaries_are_refused(run_import):
+def test_shard_boundaries_are_refused_for_entries_that_are_out_of_order(run_import):
     shard = ["--shard-index=0", "--shard-count=2", "--shard-boundaries=f"]
     draft = ["--draft=shards", "--attempt=first", "--writer=0", "--no-commit"]
     result, _ = run_import(*shard, *draft, exit_code=2)
     assert "byte order" in result.stderr
+
+
+def test_range_has_the_directory_that_is_listed_before_its_boundary(run_import, monkeypatch):
+    monkeypatch.setitem(globals(), "KEYS", keys := ["en/0000", "en.json", "fr/0000"])
+    shard = ["--shard-count=1", "--shard-index=0", "--shard-boundaries=en.json"]
+    _, cluster = run_import(*shard, "--draft=a", "--attempt=1", "--writer=0", "--commit-writers=0")
+    with tidepool.Client(cluster.client_config).open("corpus") as version:
+        assert list(version.list_keys()) == sorted(keys)

@@ -5,6 +5,7 @@ import sys
 
 import pytest
 import torch
+import torch.distributed.checkpoint as dcp
 
 import tidepool
 from tests.support.cluster import wait_until
@@ -56,6 +57,19 @@ def test_restore_refuses_a_copied_checkpoint_until_it_is_complete(client, datase
     filesystem.pipe(f"{dataset}/notes.txt", b"a later partial version")
     with CheckpointManager(dataset) as manager:
         assert manager.restore(state) == RestoredCheckpoint(7, number)
+
+
+def test_restore_refuses_a_copied_checkpoint_of_pytorch(client, dataset, tmp_path):
+    dcp.save({"weight": torch.ones(4)}, checkpoint_id=tmp_path, no_dist=True)
+    TidepoolFileSystem().put(f"{tmp_path}/", f"{dataset}/", recursive=True)
+
+    with pytest.raises(tidepool.ConflictError, match="mark-complete"):
+        CheckpointManager(dataset).restore(state := {"weight": torch.zeros(4)})
+
+    client.mark_complete(dataset)
+    with CheckpointManager(dataset) as manager:
+        manager.restore(state)
+    assert state["weight"].tolist() == [1] * 4
 
 
 def test_relaunch_during_the_upload_of_its_step_adds_no_version(start_cluster, monkeypatch):

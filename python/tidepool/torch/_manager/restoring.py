@@ -4,6 +4,7 @@ import contextlib
 import warnings
 from typing import Any
 
+from tidepool._checkpoint_baseline import METADATA_KEY
 from tidepool.client import Client
 from tidepool.errors import (
     ChecksumMismatchError,
@@ -59,7 +60,8 @@ def refuse_partial_checkpoint(client: Client, dataset: str) -> None:
         if info is None:
             return None
         with client.open(info.path) as version:
-            return version.stat(HEADER_KEY).checksum if HEADER_KEY in version else None
+            keys = (key for key in (HEADER_KEY, METADATA_KEY) if key in version)
+            return next((version.stat(key).checksum for key in keys), None)
 
     # A snapshot can be restored during a source's outage.
     with contextlib.suppress(NotFoundError, RetryableError):
