@@ -83,6 +83,6 @@ copies need 6, and parts are uneven.
 - A loss of etcd loses the complete snapshots, because nothing else proves their lineage. The running job's next one completes.
 - After that loss, a replaced job can run again until a report of its successor arrives, if the successor has published no version.
   What it saves is whole, and older than anything that the successor saves.
-- A launch that pauses before any of its ranks has joined looks like a new one when it wakes, and fences its successor.
+- A launch that pauses before any of its ranks has joined looks like a new one when it wakes, and fences its successor. A [killed one](../bugs/killed-launch-fences-successor.md) cannot.
 - A metadata node that has the origin's report, but not that of a repaired copy, omits that copy. After the loss of both first holders, that costs the snapshot.
 - Two processes with one rank abandon the step. If the second appears after the completion, the part has no location.

@@ -78,6 +78,7 @@ Status JobEditor::Join(const wire::JoinJobRequestT& request) {
     if (const auto version = state().ResolveVersion(*request.version); !version)
       return std::unexpected(version.error());
   }
+  if (request.predecessor_nonce && request.predecessor_nonce != job_.attempt.nonce()) return {};
   const Status status = BeginAttempt({number, dependencies_.random()}, request);
   if (status) AbortForeignSaves(transaction_);
   return status;

@@ -38,6 +38,7 @@ class JobEditor {
   JobEditor(DatasetTransaction& transaction, const Dependencies& dependencies);
 
   // These two fail with kUnavailable if the next offer is a version that is not yet visible.
+  // A join that names another predecessor than the current attempt changes nothing.
   Status Join(const wire::JoinJobRequestT& request);
   // Makes each decision that the reports allow.
   Status ApplyReports();

@@ -132,8 +132,9 @@ Task<Status> JobTracker::JoinBatch(const JoinBatcher::Batch& batch) {
   });
   if (!status) co_return status;
   wire::SnapshotJobT reply = job();
+  reply.has_other_predecessor = record_.join->token != join.token;
   // The offer of anything but a snapshot says which version is the latest.
-  if (!reply.offered_state || reply.offered_state->version != 0)
+  if (!reply.has_other_predecessor && (!reply.offered_state || reply.offered_state->version != 0))
     status = co_await context_.service.lease.Require();
   reply.source = context_.service.SerializeLocation();
   for (const auto& entry : batch) entry->reply = reply;

@@ -51,6 +51,24 @@ TEST_F(SnapshotTest, ConcurrentJoinsOnBothNodesBeginOneAttempt) {
   EXPECT_TRUE(IsSameAttempt(Await(left).value().attempt, Await(right).value().attempt));
 }
 
+TEST_F(SnapshotTest, AJoinReplacesOnlyThePredecessorThatItNames) {
+  LaunchAndLoad("a");
+  wire::JoinJobRequestT delayed = MakeJoin("b");
+  delayed.should_restore = false;
+  delayed.predecessor_nonce = attempt.nonce();
+  LaunchAndLoad("c");
+  const uint64_t revision = Save(1).revision;
+  const wire::SnapshotJobT reply = Require(first.JoinSnapshotJob(delayed));
+  EXPECT_TRUE(reply.has_other_predecessor);
+  EXPECT_EQ(ReadJob().revision, revision);
+
+  delayed.predecessor_nonce = reply.attempt.nonce();
+  EXPECT_FALSE(Require(first.JoinSnapshotJob(delayed)).has_other_predecessor);
+  EXPECT_TRUE(IsFenced(ReadJob(), attempt));
+  // A further rank of the launch joins the attempt that has begun.
+  EXPECT_FALSE(Require(second.JoinSnapshotJob(delayed)).has_other_predecessor);
+}
+
 TEST_F(SnapshotTest, SendsTheUnchangedPartsOfAReportOnlyToANodeThatLacksThem) {
   constexpr uint32_t kPartCount = 1000;
   LaunchAndLoad("a");

@@ -18,6 +18,7 @@ constexpr Duration kMapTimeout = 250ms;
 constexpr Duration kLocateRetryDelay = 100ms;
 // A smaller part crosses the node's socket in less time than a further connection takes.
 constexpr uint64_t kMinMappedSize = 4 << 20;
+constexpr uint64_t kUnknownNonce = UINT64_MAX;  // Nonces are random, or 0 without a record.
 
 bool IsWorthMapping(const wire::PartLocationT& location, std::string_view node_name) {
   const auto has_all_pieces = [&](const wire::PieceHolderT& holder) {
@@ -60,6 +61,17 @@ std::string DescribeState(const wire::SavedStateT* state) {
                              : std::format("snapshot of step {}", state->id.step());
 }
 
+// A node may deliver a join long after its sender has died. Each request therefore names the
+// attempt that it replaces, which the rank learns from the reply to one that can replace none.
+Task<Result<wire::SnapshotJobT>> ReplaceCurrentAttempt(MetaClient& meta,
+                                                       wire::JoinJobRequestT join) {
+  for (join.predecessor_nonce = kUnknownNonce;;) {
+    Result<wire::SnapshotJobT> record = co_await meta.JoinSnapshotJob(join);
+    if (!record || !record->has_other_predecessor) co_return record;
+    join.predecessor_nonce = record->attempt.nonce();
+  }
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<JobMember>>> JobMember::Join(ClientCore& core, std::string dataset,
@@ -72,7 +84,7 @@ Task<Result<std::unique_ptr<JobMember>>> JobMember::Join(ClientCore& core, std::
   join.rank_count = options.rank_count;
   join.version = options.version;
   join.should_restore = options.should_restore;
-  Result<wire::SnapshotJobT> record = co_await core.meta().JoinSnapshotJob(join);
+  Result<wire::SnapshotJobT> record = co_await ReplaceCurrentAttempt(core.meta(), join);
   if (!record) co_return std::unexpected(record.error());
   const Result<ClientContext> context = co_await core.OpenContext(record->source);
   if (!context) co_return std::unexpected(context.error());
