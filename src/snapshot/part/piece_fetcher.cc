@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/scope/defer.hpp>
+#include <optional>
 #include <utility>
 
 #include "base/scoped_count.h"
@@ -26,6 +27,11 @@ constexpr Duration kMonitorInterval = 50ms;
 // After this silence of its last holder, a piece is lost. Waiting is cheaper than an older state.
 constexpr Duration kLossTimeout = 10s;
 constexpr Duration kFailureMemoryTime = 1s;
+constexpr Duration kProbeInterval = 250ms;
+// Of one read at one holder. A probe follows each retryable error, so they last kLossTimeout.
+constexpr int kMaxRetryableErrorCount = kLossTimeout / kProbeInterval;
+// Wrong bytes may have been damaged in transit.
+constexpr int kMaxOtherErrorCount = 3;
 
 wire::ReadPieceRequestT MakeRequest(const PieceRead& read) {
   return {.dataset = std::string(read.dataset),
@@ -102,8 +108,12 @@ Task<Result<Buffer>> PieceFetcher::Fetch(PieceRead read) {
   const Permit permit = co_await admission_.Acquire();
   std::vector<Holder*> holders = FindHolders(read);
   std::string errors;
-  const auto remove_holder = [&](Holder* holder, std::string_view error) {
-    errors += std::format("; {}: {}", holder->name, error);
+  ErrorCode error_code = ErrorCode::kUnavailable;
+  std::map<std::pair<const Holder*, bool>, int> error_counts;  // By holder and IsRetryable().
+  const auto remove_holder = [&](Holder* holder, const Error& error) {
+    if (error.code == ErrorCode::kOverloaded || error.code == ErrorCode::kPermissionDenied)
+      error_code = error.code;
+    errors += std::format("; {}: {}", holder->name, error.message);
     std::erase(holders, holder);
   };
   while (!holders.empty()) {
@@ -114,13 +124,21 @@ Task<Result<Buffer>> PieceFetcher::Fetch(PieceRead read) {
       const Result<Buffer> bytes =
           (co_await RequestRange(*holder, holders, read)).and_then(check_bytes);
       if (bytes) co_return bytes;
-      if (bytes.error().code != ErrorCode::kDeadlineExceeded)
-        remove_holder(holder, bytes.error().message);
+      const Error& error = bytes.error();
+      if (error.code == ErrorCode::kDeadlineExceeded) continue;
+      const bool is_retryable = error.IsRetryable();
+      if (error.code == ErrorCode::kNotFound ||
+          ++error_counts[{holder, is_retryable}] >=
+              (is_retryable ? kMaxRetryableErrorCount : kMaxOtherErrorCount)) {
+        remove_holder(holder, error);
+      } else if (is_retryable && holder->state == HolderState::kResponsive) {
+        StartProbe(*holder, kProbeInterval);
+      }
     } else {
       co_await WaitUntil(clock_, clock_.Now() + kMonitorInterval, changed_);
     }
   }
-  co_return MakeError(ErrorCode::kUnavailable, "no node has piece {} of {}{}", read.piece,
+  co_return MakeError(error_code, "no node has piece {} of {}{}", read.piece,
                       FormatSnapshotPart(read.dataset, read.location.id, read.location.rank),
                       errors);
 }
@@ -175,21 +193,38 @@ bool PieceFetcher::IsHealthy(const Holder* holder) const {
   return holder->state == HolderState::kResponsive && clock_.Now() >= holder->slow_until;
 }
 
-void PieceFetcher::SetState(Holder& holder, HolderState state, std::string error) {
+void PieceFetcher::SetState(Holder& holder, HolderState state, Error error) {
   holder.state = state;
   holder.state_time = clock_.Now();
   holder.error = std::move(error);
   changed_.NotifyAll();
 }
 
-void PieceFetcher::StartProbe(Holder& holder) {
+void PieceFetcher::StartProbe(Holder& holder, Duration delay) {
   SetState(holder, HolderState::kProbing);
-  holder.probe.Spawn([this, &holder]() -> Task<> {
-    const Result<Message> reply =
-        co_await rpc_.CallUnary(holder.address, kProbeMethod, {}, kLossTimeout);
-    SetState(holder, reply ? HolderState::kResponsive : HolderState::kFailed,
-             reply.error_or(Error()).message);
+  holder.probe.Spawn([this, &holder, delay]() -> Task<> {
+    if (delay > 0s) co_await clock_.Sleep(delay);
+    const Status status = co_await ProbeAddress(holder.address);
+    SetState(holder, status ? HolderState::kResponsive : HolderState::kFailed,
+             status.error_or(Error()));
   });
+}
+
+Task<Status> PieceFetcher::ProbeAddress(Address address) {
+  Error error{ErrorCode::kUnavailable, "the node does not answer"};
+  std::optional<ClientCall> call;
+  // Counting intervals excludes the time in which this process did not run.
+  for (Duration elapsed{}; elapsed < kLossTimeout; elapsed += kProbeInterval) {
+    if (!call) call.emplace(rpc_.StartCall(address, kProbeMethod, {}));
+    const auto reply = co_await WithTimeout(clock_, kProbeInterval, call->Receive());
+    if (reply) co_return {};
+    if (reply.error().code == ErrorCode::kDeadlineExceeded) continue;
+    error = reply.error();
+    if (error.code == ErrorCode::kPermissionDenied) break;
+    call.reset();
+    co_await clock_.Sleep(kProbeInterval);
+  }
+  co_return std::unexpected(error);
 }
 
 Task<Result<Buffer>> PieceFetcher::RequestRange(Holder& holder, const std::vector<Holder*>& holders,

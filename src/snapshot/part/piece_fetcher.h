@@ -44,7 +44,9 @@ class PieceFetcher {
   // Options::read_local.
   void SetLocalNode(std::string name, std::string socket = {});
 
-  // Fails with kUnavailable if no holder delivers correct bytes.
+  // Fails with kUnavailable if the piece is lost: each holder lacks it, repeatedly sends wrong
+  // bytes, or is unreachable for 10 s. A lack of resources or of permission keeps its own error
+  // code.
   Task<Result<Buffer>> Fetch(PieceRead read);
 
   // Returns the source of chunks from EncodePieceBlob.
@@ -59,7 +61,7 @@ class PieceFetcher {
     Address address;
     HolderState state = HolderState::kFailed;
     TimePoint state_time = TimePoint::min();
-    std::string error;  // With kFailed.
+    Error error;  // With kFailed.
     uint64_t request_count = 0;
     TimePoint slow_until =
         TimePoint::min();  // Until then, it gets only the reads that no other can.
@@ -70,8 +72,10 @@ class PieceFetcher {
   // Returns null if the read must wait.
   [[nodiscard]] Holder* SelectHolder(const std::vector<Holder*>& holders) const;
   [[nodiscard]] bool IsHealthy(const Holder* holder) const;
-  void SetState(Holder& holder, HolderState state, std::string error = {});
-  void StartProbe(Holder& holder);
+  void SetState(Holder& holder, HolderState state, Error error = {});
+  void StartProbe(Holder& holder, Duration delay = {});
+  // Reconnects after errors, until `address` answers or kLossTimeout has passed.
+  Task<Status> ProbeAddress(Address address);
   Task<Result<Buffer>> RequestRange(Holder& holder, const std::vector<Holder*>& holders,
                                     const PieceRead& read);
   // Ends once `holder` is silent and another of `holders` is not, or its probe has failed. It
