@@ -117,10 +117,17 @@ size_t CountConnectedCopies(const std::vector<PieceCopies>& copies, uint32_t pie
   });
 }
 
-// Returns the fewest live copies of any piece of the part.
+// Omits the copies that only the origin has named, because its list may be of any age.
+size_t CountReportedCopies(const std::vector<PieceCopies>& copies, uint32_t piece) {
+  return std::ranges::count_if(copies, [&](const PieceCopies& copy) {
+    return copy.is_live && copy.holding != nullptr && (copy.holding->pieces & piece) != 0 &&
+           !copy.holding->reporter->is_disconnected;
+  });
+}
+
+// Returns the fewest connected copies of any piece of the part.
 uint32_t PlanRepairs(const wire::SavedStateT& state, uint32_t rank, const IndexedPart& part,
-                     TimePoint now, HolderSurvey& survey) {
-  const std::vector<PieceCopies> copies = ListCopies(part, now, kHolderSilenceIntervalCount);
+                     const std::vector<PieceCopies>& copies, HolderSurvey& survey) {
   std::map<const Reporter*, uint32_t> repaired_pieces;
   const uint32_t min_count = CountFewestCopies(part.layout, [&](uint32_t piece) {
     const auto count = std::ranges::count_if(
@@ -194,15 +201,23 @@ HolderSurvey SurveyHolders(const ReportIndex& reports, const wire::SnapshotJobT&
   }
   for (const wire::SavedStateT& state : job.snapshots) {
     const IndexedSnapshot* snapshot = reports.FindSnapshot(state.id);
-    uint32_t min_count = UINT32_MAX;
+    uint32_t connected_count = UINT32_MAX;
+    uint32_t reported_count = UINT32_MAX;
     for (uint32_t rank = 0; rank < state.rank_count; ++rank) {
       const IndexedPart* part = FindPart(snapshot, rank);
-      min_count =
-          std::min(min_count, part == nullptr ? 0 : PlanRepairs(state, rank, *part, now, survey));
+      if (part == nullptr) {
+        connected_count = reported_count = 0;
+        continue;
+      }
+      const std::vector<PieceCopies> copies = ListCopies(*part, now, kHolderSilenceIntervalCount);
+      const auto count_reported = std::bind_front(CountReportedCopies, std::cref(copies));
+      connected_count = std::min(connected_count, PlanRepairs(state, rank, *part, copies, survey));
+      reported_count = std::min(reported_count, CountFewestCopies(part->layout, count_reported));
     }
     if (&state != &job.snapshots.front()) continue;
     survey.newest_id = state.id;
-    survey.live_copy_count = min_count;
+    if (reported_count >= std::min(connected_count, state.copy_count))
+      survey.live_copy_count = reported_count;
   }
   if (job.upload) SurveyUpload(reports, *job.upload, now, survey);
   return survey;

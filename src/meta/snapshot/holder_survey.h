@@ -1,6 +1,7 @@
 // Derives from a ReportIndex where pieces are, and who replaces a lost node. It has no I/O.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -18,7 +19,9 @@ struct HolderSurvey {
   std::unordered_map<const Reporter*, ReporterTasks> tasks;
   std::string upload_problem;  // Why the job's upload cannot finish. Empty if it can.
   wire::SnapshotId newest_id;
-  uint32_t live_copy_count = 0;  // The fewest of any piece of that snapshot.
+  // The fewest of any piece of that snapshot, by the holders' own reports. Absent if copies are
+  // missing that a holder may be about to report.
+  std::optional<uint32_t> live_copy_count;
   bool has_live_reporter = false;
   bool has_attached_rank = false;
 };

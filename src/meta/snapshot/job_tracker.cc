@@ -95,7 +95,8 @@ JobTracker::JobTracker(TrackerContext& context, std::string dataset)
   tasks_.Spawn(SurveyPeriodically());
 }
 
-uint32_t JobTracker::CountLiveCopies(const wire::SnapshotJobT& job, bool may_be_cached) const {
+std::optional<uint32_t> JobTracker::CountLiveCopies(const wire::SnapshotJobT& job,
+                                                    bool may_be_cached) const {
   if (may_be_cached && IsSameSnapshot(survey_.newest_id, job.snapshots.front().id))
     return survey_.live_copy_count;
   return SurveyHolders(reports_, job, clock_.Now()).live_copy_count;

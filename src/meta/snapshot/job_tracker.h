@@ -39,9 +39,10 @@ class JobTracker {
 
   // The cached record.
   [[nodiscard]] const wire::SnapshotJobT& job() const { return *record_.job; }
-  // Returns the fewest live copies of any piece of the newest snapshot, which `job` must have.
+  // Returns HolderSurvey::live_copy_count of the newest snapshot, which `job` must have.
   // A cached count is up to one interval old.
-  [[nodiscard]] uint32_t CountLiveCopies(const wire::SnapshotJobT& job, bool may_be_cached) const;
+  [[nodiscard]] std::optional<uint32_t> CountLiveCopies(const wire::SnapshotJobT& job,
+                                                        bool may_be_cached) const;
   // Returns whether the job has no session, snapshot or upload.
   [[nodiscard]] bool IsIdle() const;
 

@@ -292,6 +292,20 @@ TEST_F(SnapshotTest, RepairsAPartWhoseCopiesShareARack) {
   EXPECT_THAT(list_repaired_ranks(), IsEmpty());
 }
 
+TEST_F(SnapshotTest, ARestartedMetadataNodeCountsOnlyTheCopiesThatHoldersReport) {
+  LaunchAndLoad("a");
+  Save(1);
+  // Only the origin still names the copy of rank 0's part.
+  std::erase_if(nodes[1].report.parts, [](const auto& part) { return part.rank == 0; });
+  nodes[1].SendReport();
+  StartMeta(0);
+  for (int count = 0; count < 40; ++count) {
+    simulator.RunFor(250ms);
+    EXPECT_NE(Require(first.ListSnapshots()).at(0).live_copy_count, 2);
+  }
+  EXPECT_EQ(Require(first.ListSnapshots()).at(0).live_copy_count, 1);
+}
+
 TEST_F(SnapshotTest, TheCopiesOfANodeThatHasExitedAreAtOnceNotLive) {
   LaunchAndLoad("a");
   Save(1);

@@ -96,7 +96,7 @@ wire::SnapshotSummaryT SnapshotService::SummarizeNewestSnapshot(const wire::Snap
           std::max<int64_t>(ToUnixMilliseconds(clock_.GetWallTime()) - state.completed_at_ms, 0),
       .copy_count = state.copy_count};
   const auto tracker = trackers_.find(job.dataset);
-  const uint32_t live_count =
+  const std::optional<uint32_t> live_count =
       tracker == trackers_.end() ? 0 : tracker->second->CountLiveCopies(job, may_be_cached);
   if (live_count >= state.copy_count || HasAllReports()) summary.live_copy_count = live_count;
   return summary;
