@@ -192,7 +192,7 @@ Result<bool> Membership::RecordHeartbeat(const Member& member, wire::HeartbeatT 
       known != nodes_.end() && IsListed(member) && member == known->second.listed.member;
   if (Status valid = is_unchanged ? Status() : ValidateMember(member); !valid)
     return std::unexpected(valid.error());
-  if (observed_time_ - last_heartbeat_time_ > heartbeat_interval_ + kHeartbeatInterval) {
+  if (!HasRecentHeartbeat()) {
     // A partition of this metadata node has ended, and the other nodes need time to reconnect.
     for (Node& node : nodes_ | std::views::values) node.evidence_time = observed_time_;
   }
@@ -309,6 +309,14 @@ size_t Membership::CountMembers(bool is_available) const {
   return std::ranges::count_if(nodes_ | std::views::values, [&](const Node& node) {
     return IsListed(node.listed.member) && node.listed.member.is_available == is_available;
   });
+}
+
+bool Membership::MayBePartitioned() const {
+  return !HasRecentHeartbeat() && CountMembers(/*is_available=*/true) > 0;
+}
+
+bool Membership::HasRecentHeartbeat() const {
+  return observed_time_ - last_heartbeat_time_ <= heartbeat_interval_ + kHeartbeatInterval;
 }
 
 bool Membership::IsRecent(Duration time) const {

@@ -51,6 +51,8 @@ class Membership {
   // Returns whether the node `name` is unavailable, or has a pin session other than `session_id`.
   [[nodiscard]] bool HasLostSession(const std::string& name, const std::string& session_id) const;
   [[nodiscard]] size_t CountMembers(bool is_available) const;
+  // Returns whether members are listed as available, although no heartbeat arrives at this node.
+  [[nodiscard]] bool MayBePartitioned() const;
   // When the catalog last answered. It is asked about once a second.
   [[nodiscard]] TimePoint last_refresh_time() const { return last_refresh_time_; }
 
@@ -82,6 +84,7 @@ class Membership {
   // Returns `absence_timeout` plus twice the time by which the interval exceeds its minimum.
   [[nodiscard]] Duration GetAbsenceTimeout() const;
   [[nodiscard]] bool IsRecent(Duration time) const;
+  [[nodiscard]] bool HasRecentHeartbeat() const;
 
   ServiceContext& context_;
   std::map<std::string, Node> nodes_;

@@ -407,6 +407,11 @@ void JobEditor::FailUpload(const std::string& draft_attempt, const Error& error)
   if (job_.upload && job_.upload->draft_attempt == draft_attempt) AbortUpload(error);
 }
 
+void JobEditor::ConfirmRank() {
+  has_record_changed_ = true;
+  ++record_.rank_confirmation_count;
+}
+
 void JobEditor::Expire() {
   DropSnapshots("the job has had no rank for snapshot_timeout");
   for (const IndexedSnapshot& snapshot : dependencies_.reports.GetSnapshots()) {

@@ -49,6 +49,8 @@ class JobEditor {
   void CompleteUpload(const std::string& draft_attempt);
   void FailUpload(const std::string& draft_attempt, const Error& error);
 
+  // Records that this metadata node sees an attached rank.
+  void ConfirmRank();
   // Makes every reported piece unneeded.
   void Expire();
 

@@ -19,6 +19,8 @@ constexpr Duration kCommitTakeoverDelayPerRank = 200us;
 constexpr Duration kCommitRetryDelay = 1s;
 constexpr Duration kUploadConfirmationInterval = 5s;
 constexpr int kUploadStallIntervalCount = 30;
+constexpr int kRankConfirmationsPerTimeout = 4;
+constexpr int kCatalogSilenceIntervalCount = 2;
 // The job's key, an aborted upload, a new draft and the one that it fences, twice.
 constexpr size_t kMaxWriteCount = 8 + kMaxAbortedDraftCount;
 
@@ -87,7 +89,6 @@ JobTracker::JobTracker(TrackerContext& context, std::string dataset)
                     });
               },
           .committer_id = context.service.runtime.random()()},
-      last_activity_time_(clock_.Now()),
       joins_({}, [this](const std::string& /*key*/, const JoinBatcher::Batch& batch) {
         return JoinBatch(batch);
       }) {
@@ -276,12 +277,14 @@ Task<Status> JobTracker::UpdateRecord(Edit edit) {
 
 void JobTracker::AdoptRecord(DatasetStatePtr state, std::string encoded_record) {
   if (!std::exchange(state_, std::move(state))) directives_changed_.NotifyAll();
+  last_read_time_ = clock_.Now();
   if (encoded_record == encoded_record_) return;
   encoded_record_ = std::move(encoded_record);
   const uint64_t previous_revision = job().revision;
   record_ = DecodeJobRecord(encoded_record_);
   known_revision_ = std::max(known_revision_, job().revision);
-  last_activity_time_ = clock_.Now();
+  last_change_time_ = clock_.Now();
+  idle_duration_ = 0s;
 
   const std::string draft_attempt = job().upload ? job().upload->draft_attempt : "";
   if (draft_attempt != upload_.draft_attempt) {
@@ -397,16 +400,40 @@ Task<> JobTracker::SurveyPeriodically() {
     reports_.RemoveSilentReporters(clock_.Now());
     survey_ = SurveyHolders(reports_, job(), clock_.Now());
     if (!survey_.tasks.empty()) directives_changed_.NotifyAll();
-    if (survey_.has_attached_rank) last_activity_time_ = clock_.Now();
     if (job().upload) std::ignore = co_await SuperviseUpload(interval);
-    if (clock_.Now() - last_activity_time_ < context_.service.config.snapshot_timeout) continue;
-    const uint64_t revision = job().revision;
-    const Status status = co_await UpdateRecord([&](JobEditor& editor) -> Status {
-      if (editor.record().job->revision == revision) editor.Expire();
+    std::ignore = co_await SuperviseRanks(interval);
+  }
+}
+
+Task<Status> JobTracker::SuperviseRanks(Duration elapsed) {
+  const Duration timeout = context_.service.config.snapshot_timeout;
+  const uint64_t revision = job().revision;
+  const uint64_t count = record_.rank_confirmation_count;
+  const auto is_unchanged = [&](const JobEditor& editor) {
+    return editor.record().job->revision == revision &&
+           editor.record().rank_confirmation_count == count;
+  };
+  if (survey_.has_attached_rank) {
+    idle_duration_ = 0s;
+    if (revision == 0 || clock_.Now() - last_change_time_ < timeout / kRankConfirmationsPerTimeout)
+      co_return {};
+    co_return co_await UpdateRecord([&](JobEditor& editor) -> Status {
+      if (is_unchanged(editor)) editor.ConfirmRank();
       return {};
     });
-    if (status) last_activity_time_ = clock_.Now();
   }
+  // The time counts only if a rank's report, or another node's confirmation, could have arrived.
+  if (clock_.Now() - last_read_time_ <= kCatalogSilenceIntervalCount * elapsed &&
+      (survey_.has_live_reporter || !context_.membership.MayBePartitioned())) {
+    idle_duration_ += elapsed;
+  }
+  if (idle_duration_ < timeout) co_return {};
+  const Status status = co_await UpdateRecord([&](JobEditor& editor) -> Status {
+    if (is_unchanged(editor)) editor.Expire();
+    return {};
+  });
+  if (status) idle_duration_ = 0s;
+  co_return status;
 }
 
 Task<Status> JobTracker::SuperviseUpload(Duration elapsed) {

@@ -78,6 +78,9 @@ class JobTracker {
   void StartCommitIfDue();
   Task<> CommitUpload(wire::SnapshotUploadT upload, PeerIdentity owner);
   Task<> SurveyPeriodically();
+  // Confirms an attached rank, or expires the job once no metadata node has done so for
+  // snapshot_timeout.
+  Task<Status> SuperviseRanks(Duration elapsed);
   // Confirms the upload, or aborts it once no metadata node has done so for a while.
   Task<Status> SuperviseUpload(Duration elapsed);
   // Learns of the writers whose uploaders ended before this node had their reports. Returns whether
@@ -94,7 +97,9 @@ class JobTracker {
   wire::SnapshotJobRecordT record_ = DecodeJobRecord({});
   uint64_t known_revision_ = 0;  // The highest that this node or a session has seen.
   bool needs_read_ = true;
-  TimePoint last_activity_time_;  // Of a change of the record, or a report of an attached rank.
+  TimePoint last_read_time_;
+  TimePoint last_change_time_;  // Of the record.
+  Duration idle_duration_{};    // Since that change, or the last report of an attached rank.
   // Until then, LocateParts refuses a part with unknown holders. Each revision has its own.
   TimePoint holder_deadline_ = kNoDeadline;
   HolderSurvey survey_;

@@ -342,6 +342,41 @@ TEST_F(SnapshotTest, ExpiresAJobWhoseNodesAreAllLost) {
   EXPECT_THAT(GetSteps(ReadJob(90s)), IsEmpty());
 }
 
+TEST_F(SnapshotTest, AMetadataNodeThatReachesNoRankExpiresNothing) {
+  config.snapshot_timeout = 20s;
+  for (size_t index = 0; index < metas.size(); ++index) StartMeta(index);
+  LaunchAndLoad("a");
+  Save(1);
+  for (ScriptedNode& node : nodes) {
+    node.set_metadata({addresses[1]});
+    node.Start();
+  }
+  EXPECT_THAT(GetSteps(ReadJob(60s)), ElementsAre(1));
+
+  // The other node can confirm nothing during an outage of the catalog.
+  etcd.request_loss_probability = 1;
+  simulator.RunFor(60s);
+  metas[1].process.SetPaused(true);
+  etcd.request_loss_probability = 0;
+  simulator.RunFor(5s);
+  metas[1].process.SetPaused(false);
+  EXPECT_THAT(GetSteps(ReadJob(60s)), ElementsAre(1));
+}
+
+TEST_F(SnapshotTest, APartitionOfAllMetadataNodesExpiresNothing) {
+  config.snapshot_timeout = 20s;
+  for (size_t index = 0; index < metas.size(); ++index) StartMeta(index);
+  Host& host = AddHost("member");
+  LaunchAndLoad("a");
+  Save(1);
+  simulator.RunFor(3s);
+  host.StopNode();
+  for (ScriptedNode& node : nodes) node.Stop();
+  EXPECT_THAT(GetSteps(ReadJob(60s)), ElementsAre(1));
+  StartNode(host);
+  EXPECT_THAT(GetSteps(ReadJob(30s)), IsEmpty());
+}
+
 TEST_F(SnapshotTest, ASessionIgnoresTheMetadataNodeOfAnotherCluster) {
   MemoryCatalogServer other_etcd;
   SimMachine& machine = simulator.AddMachine("other");
