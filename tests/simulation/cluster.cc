@@ -43,13 +43,14 @@ SourceConfig AddSources(Cluster& cluster) {
   return source;
 }
 
-void AddMetadataNode(Cluster& cluster, const Address& address, const SourceConfig& source) {
+void AddMetadataNode(Cluster& cluster, const Address& address, const SourceConfig& source,
+                     Duration draft_timeout) {
   const MetaConfig config{.listen = address,
                           .source = source,
                           .member_timeout = DrawDuration(cluster.simulator.random(), 2s, 60s),
                           .source_lease = cluster.source_lease,
                           .gc_interval = DrawDuration(cluster.simulator.random(), 1s, 20s),
-                          .draft_timeout = kDraftTimeout};
+                          .draft_timeout = draft_timeout};
   const std::string name = ParseHostPort(address)->host;
   cluster.metadata_nodes.push_back(
       &cluster.AddProgram(name, cluster.AddHost(name), [&cluster, config](Program& program) {
@@ -83,10 +84,11 @@ void AddCacheNode(Cluster& cluster, const std::string& name, NodeRole role,
 
 }  // namespace
 
-Cluster::Cluster(Simulator& simulator)
+Cluster::Cluster(Simulator& simulator, Duration draft_timeout)
     : simulator(simulator), source_lease(DrawDuration(simulator.random(), 2s, 8s)) {
   source = AddSources(*this);
-  for (const Address& address : kMetadataAddresses) AddMetadataNode(*this, address, source);
+  for (const Address& address : kMetadataAddresses)
+    AddMetadataNode(*this, address, source, draft_timeout);
   for (size_t count = 2 + (simulator.random()() % 6); cache_nodes.size() < count;) {
     AddCacheNode(*this, std::format("host-{}", cache_nodes.size()), NodeRole::kHost, source);
   }

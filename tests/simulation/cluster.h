@@ -17,7 +17,7 @@ inline constexpr double kLinkRate = 200e6;
 // The real source, metadata and node code on simulated machines, in a topology drawn from the
 // simulator's seed.
 struct Cluster {
-  explicit Cluster(Simulator& simulator);
+  explicit Cluster(Simulator& simulator, Duration draft_timeout = kDraftTimeout);
 
   Host& AddHost(const std::string& name);
   // Adds a program and starts it.

@@ -12,6 +12,9 @@ class SnapshotFixture : public ::testing::Test {
  protected:
   static constexpr uint32_t kRankCount = 2;
 
+  explicit SnapshotFixture(Duration draft_timeout = kDraftTimeout)
+      : cluster(simulator, draft_timeout) {}
+
   // Starts the ranks beside `idle_host_count` hosts without a rank. The other host nodes exit.
   void StartJob(size_t idle_host_count, uint64_t part_size, bool should_reserve = true) {
     ASSERT_GT(cluster.cache_nodes.size(), kRankCount + idle_host_count);
@@ -52,7 +55,7 @@ class SnapshotFixture : public ::testing::Test {
   }
 
   Simulator simulator{1};
-  Cluster cluster{simulator};
+  Cluster cluster;
   std::vector<std::unique_ptr<ClientCore>> clients;
   std::vector<std::unique_ptr<JobMember>> members;
 

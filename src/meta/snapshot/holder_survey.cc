@@ -148,21 +148,33 @@ uint32_t PlanRepairs(const wire::SavedStateT& state, uint32_t rank, const Indexe
   return min_count;
 }
 
-// Returns whether the part is uploaded, or has an uploader.
+// Returns whether the part is uploaded, or has an uploader. A node whose upload is failing may be
+// the only one that cannot reach the source, so another holder uploads too.
 bool PlanUpload(const wire::SnapshotId& id, uint32_t rank, const IndexedPart& part, TimePoint now,
                 HolderSurvey& survey) {
   const auto can_upload = [](const Holding& holding) { return !holding.has_upload_error; };
+  const auto is_healthy = [&](const Holding& holding) {
+    return can_upload(holding) && !holding.reporter->is_upload_failing;
+  };
   const auto is_uploading_origin = [&](const Holding& holding) {
-    return holding.is_origin && holding.IsCurrent() && can_upload(holding) &&
+    return holding.is_origin && holding.IsCurrent() && is_healthy(holding) &&
            holding.reporter->IsLive(now, kUploaderSilenceIntervalCount);
   };
   if (part.IsUploaded() || std::ranges::any_of(part.holdings, is_uploading_origin)) return true;
   const std::vector<PieceCopies> copies = ListCopies(part, now, kUploaderSilenceIntervalCount);
-  wire::PartLocationT location = MakeLocation(id, rank, part, copies, /*lists_silent=*/false);
-  const Reporter* uploader = ChooseHolder(copies, rank, can_upload);
-  if (uploader == nullptr || CountCopies(location) == 0) return false;
-  survey.tasks[uploader].uploads.push_back(std::move(location));
-  return true;
+  const wire::PartLocationT location = MakeLocation(id, rank, part, copies, /*lists_silent=*/false);
+  if (CountCopies(location) == 0) return false;
+  const Reporter* healthy_holder = ChooseHolder(copies, rank, is_healthy);
+  bool has_uploader = false;
+  for (const PieceCopies& copy : copies) {
+    if (!copy.is_live || copy.holding == nullptr || !can_upload(*copy.holding)) continue;
+    // If all are failing, each continues with the current holders.
+    const Reporter* holder = copy.holding->reporter.get();
+    if (healthy_holder != nullptr && holder != healthy_holder) continue;
+    survey.tasks[holder].uploads.push_back(location);
+    has_uploader = true;
+  }
+  return has_uploader;
 }
 
 void SurveyUpload(const ReportIndex& reports, const wire::SnapshotUploadT& upload, TimePoint now,

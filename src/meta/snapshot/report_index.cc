@@ -70,6 +70,7 @@ void ReportIndex::ApplyReport(const std::shared_ptr<Reporter>& reporter, uint64_
   reporter->report_number = number;
   reporter->host = std::move(report.host);
   reporter->rack = std::move(report.rack);
+  reporter->is_upload_failing = report.is_upload_failing;
   reporter->ranks.clear();
   reporter->has_attached_rank = false;
   for (const wire::AttemptReportT& attempt : report.attempts) {

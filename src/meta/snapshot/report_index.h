@@ -36,6 +36,7 @@ struct Reporter {
 
   std::string host;  // Empty for a rank.
   std::string rack;  // See SnapshotReport.
+  bool is_upload_failing = false;
   TimePoint last_request_time;
   Duration interval = kHeartbeatInterval;
   uint64_t request_count = 0;

@@ -175,6 +175,7 @@ wire::SnapshotReportT JobAgent::MakeReport() {
   report.dataset = dataset_;
   report.host = dependencies_.node_name;
   report.rack = dependencies_.replicator.GetPlacement()->GetAvoidableRack();
+  report.is_upload_failing = is_upload_failing_ = dependencies_.publisher.IsFailing();
   std::erase_if(ranks_, [](const auto& rank) { return rank.expired(); });
   for (const auto& rank : ranks_) {
     const std::shared_ptr<RankSession> session = rank.lock();
@@ -218,6 +219,7 @@ void JobAgent::ApplyDirective(const wire::SnapshotDirectiveT& directive) {
     return now > entry.second.confirmation_time + kUnknownAttemptTimeout;
   };
   if (std::erase_if(parts_, is_unknown) > 0) NotifyChanged(/*is_urgent=*/false);
+  if (dependencies_.publisher.IsFailing() != is_upload_failing_) NotifyChanged(/*is_urgent=*/false);
 
   for (const wire::PartLocationT& location : directive.uploads) {
     if (Part* part = FindPart(location)) StartUpload(*part, location);
@@ -326,14 +328,15 @@ Task<> JobAgent::RepairPart(Part& part, wire::PartLocationT location, uint32_t p
 }
 
 void JobAgent::StartUpload(Part& part, wire::PartLocationT location) {
-  if (!IsUploading(record_, part.report.id) || !part.upload.empty() || part.report.is_uploaded ||
+  if (!IsUploading(record_, part.report.id) || part.report.is_uploaded ||
       !part.report.upload_error.empty()) {
     return;
   }
+  part.upload_source = {
+      .dataset = dataset_, .location = location, .mapped_data = part.staging.memory};
+  if (!part.upload.empty()) return;
   part.upload.Spawn([this, &part, location, upload = *record_.upload]() -> Task<> {
-    const PartReaderOptions options{
-        .dataset = dataset_, .location = location, .mapped_data = part.staging.memory};
-    const Status status = co_await dependencies_.publisher.PublishPart(options, upload);
+    const Status status = co_await dependencies_.publisher.PublishPart(part.upload_source, upload);
     part.report.is_uploaded = status.has_value();
     part.report.upload_error = status.error_or(Error()).message;
     const auto is_uploading = [&](const Part& other) {

@@ -67,6 +67,7 @@ class JobAgent {
     std::shared_ptr<RankSession> origin;  // Null for replicas, and once the part is resolved.
     TimePoint confirmation_time;          // When a record last knew of its attempt.
     SharedBuffer staging;                 // Empty for replicas.
+    PartReaderOptions upload_source;      // It has the holders of the latest task.
     TaskGroup replication;
     TaskGroup upload;
   };
@@ -106,6 +107,7 @@ class JobAgent {
   wire::SnapshotJobT record_;  // The newest that has arrived. Its revision is 0 until then.
   std::vector<std::weak_ptr<RankSession>> ranks_;
   std::map<PartKey, Part> parts_;
+  bool is_upload_failing_ = false;  // As reported.
   TaskGroup builds_;
   SnapshotSession session_;
 };

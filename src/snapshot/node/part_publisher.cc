@@ -1,8 +1,10 @@
 #include "snapshot/node/part_publisher.h"
 
+#include <optional>
 #include <utility>
 
 #include "base/resource_limits.h"
+#include "base/scoped_count.h"
 #include "client/write/window_reader.h"
 #include "snapshot/part/part_upload.h"
 
@@ -66,7 +68,8 @@ PartPublisher::PartPublisher(Runtime& runtime, ClientConfig config, ClientEnviro
         std::min<size_t>(ReadResourceLimits().core_count, kMaxUploadThreadCount);
 }
 
-Task<Status> PartPublisher::PublishPart(PartReaderOptions part, wire::SnapshotUploadT upload) {
+Task<Status> PartPublisher::PublishPart(const PartReaderOptions& part,
+                                        wire::SnapshotUploadT upload) {
   const Permit slot = co_await slots_.Acquire();
   if (!core_) core_ = std::make_unique<ClientCore>(runtime_, config_, environment_);
   const auto write_objects = [&](DraftWriter& draft) -> Task<Status> {
@@ -88,8 +91,9 @@ Task<Status> PartPublisher::PublishPart(PartReaderOptions part, wire::SnapshotUp
     record_writes();
     co_return status;
   };
+  std::optional<ScopedCount> failure;
   co_return co_await UploadPart(*core_, part.dataset, std::move(upload), part.location.rank,
-                                write_objects);
+                                write_objects, [&] { failure.emplace(failing_count_, 1); });
 }
 
 bool PartPublisher::CanUpload(const wire::SnapshotJobT& job) const {

@@ -16,8 +16,10 @@ class PartPublisher {
   PartPublisher(Runtime& runtime, ClientConfig config, ClientEnvironment environment,
                 std::shared_ptr<PieceFetcher> fetcher);
 
-  // See UploadPart.
-  Task<Status> PublishPart(PartReaderOptions part, wire::SnapshotUploadT upload);
+  // See UploadPart. `part` must outlive the task, and each repetition reads its current holders.
+  Task<Status> PublishPart(const PartReaderOptions& part, wire::SnapshotUploadT upload);
+  // Returns whether an upload is being repeated. It keeps its slot, so the others may wait too.
+  [[nodiscard]] bool IsFailing() const { return failing_count_ > 0; }
 
   // Returns whether the source has accepted a blob of this node for the upload of `job`.
   [[nodiscard]] bool CanUpload(const wire::SnapshotJobT& job) const;
@@ -28,6 +30,7 @@ class PartPublisher {
   ClientEnvironment environment_;
   std::shared_ptr<PieceFetcher> fetcher_;
   Semaphore slots_;
+  uint64_t failing_count_ = 0;
   std::map<std::string, std::string> writable_drafts_;  // The latest attempt, by dataset.
   std::unique_ptr<ClientCore> core_;                    // Null until the first upload.
 };

@@ -5,7 +5,8 @@
 namespace tidepool {
 
 Task<Status> UploadPart(ClientCore& core, std::string dataset, wire::SnapshotUploadT upload,
-                        uint32_t rank, std::function<Task<Status>(DraftWriter&)> write_objects) {
+                        uint32_t rank, std::function<Task<Status>(DraftWriter&)> write_objects,
+                        std::function<void()> on_retry) {
   for (Backoff backoff(200ms, 10s);;) {
     const auto draft =
         co_await core.JoinDraft(dataset, upload.draft_attempt, FormatPartWriter(rank));
@@ -17,6 +18,7 @@ Task<Status> UploadPart(ClientCore& core, std::string dataset, wire::SnapshotUpl
     LogWarning("repeating the upload of a snapshot",
                {{"part", FormatSnapshotPart(dataset, upload.id, rank)},
                 {"error", status.error().message}});
+    if (on_retry) on_retry();
     co_await core.clock().Sleep(backoff.GetNextDelay(core.runtime().random()));
   }
 }
