@@ -109,12 +109,18 @@ JobMember::JobMember(ClientCore& core, ClientContext context, wire::JoinJobReque
   restore_.emplace(context_.activity.delays(), wire::DelayKind::Restore, join_.dataset,
                    DescribeState(record_.offered_state.get()));
   context_.engine.SetSnapshotSource(PieceFetcher::MakeEngineSource(fetcher_));
+  const auto is_buffer_needed = [this](uint64_t buffer_id) {
+    return std::ranges::any_of(std::views::values(saves_), [&](const Save& save) {
+      return save.lease.session_id == link_->session_id() && save.lease.buffer_id == buffer_id;
+    });
+  };
   link_.emplace(core,
                 NodeLink::Callbacks{.make_report = [this] { return MakeAttemptReport(); },
                                     .on_reply = std::bind_front(&JobMember::ApplyNodeReply, this),
                                     .on_change = [this] { ApplyNodeChange(); },
                                     .is_idle = [this] { return saves_.empty(); },
-                                    .is_fenced = [this] { return IsFenced(record_, attempt_); }});
+                                    .is_fenced = [this] { return IsFenced(record_, attempt_); },
+                                    .is_buffer_needed = is_buffer_needed});
   tasks_.Spawn([this]() -> Task<> {
     while (true) {
       Reconcile();

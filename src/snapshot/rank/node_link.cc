@@ -200,9 +200,10 @@ Task<Result<uint64_t>> NodeLink::SendData(Lease lease, uint64_t size) {
 }
 
 Task<Result<Lease>> NodeLink::RequestLease(uint64_t size) {
-  const wire::LeaseRequestT request{.session_id = session_id_,
-                                    .size = size,
-                                    .mapped_ids = {std::from_range, std::views::keys(mappings_)}};
+  wire::LeaseRequestT request{.session_id = session_id_,
+                              .size = size,
+                              .mapped_ids = {std::from_range, std::views::keys(mappings_)}};
+  std::erase_if(request.mapped_ids, callbacks_.is_buffer_needed);
   ClientCall call = GetRpc().StartCall(address_, kLeaseMethod, {Serialize(request)});
   const Result<wire::LeaseReplyT> reply = co_await ReceiveLeaseReply(call);
   if (!reply) co_return std::unexpected(reply.error());

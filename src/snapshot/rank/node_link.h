@@ -29,6 +29,9 @@ class NodeLink {
     std::function<bool()> is_idle;
     // A node's refusal is not proof: its record can be from a lost catalog.
     std::function<bool()> is_fenced;
+    // Returns whether a save may still read that buffer of the session, which is then not leased
+    // again. The node cannot know: the rank uploads a part that the node has refused.
+    std::function<bool(uint64_t buffer_id)> is_buffer_needed;
   };
 
   // `core` must outlive the link.
