@@ -13,6 +13,7 @@ import torch.distributed.checkpoint as dcp
 import tidepool
 from examples.survive_host_loss import EXAMPLES_DIRECTORY, kill_job, read_lines, start_job
 from tests.support.cluster import wait_until
+from tidepool.snapshots import SavedState
 from tidepool.torch import CheckpointManager, CheckpointWriter, RestoredCheckpoint, load_checkpoint
 
 
@@ -245,6 +246,27 @@ def test_writer_succeeds_a_manager_without_a_version(client, dataset, has_baseli
     for step in (1, 2):
         dcp.save({"step": step}, storage_writer=writer)
     assert len(client.list_versions(dataset)) == 2
+
+
+def test_overload_during_a_restore_keeps_the_snapshot(dataset, monkeypatch):
+    def refuse_part(*_, **__):
+        raise tidepool.OverloadedError("the connection has too many calls")
+
+    with CheckpointManager(dataset, durable_every_steps=1000) as manager:
+        manager.publish_step(1, {"value": 1})
+        steps = iter(range(2, 1000))
+
+        def save_snapshot():
+            manager.save(step := next(steps), {"value": 2})
+            return manager.wait_for_snapshot() == step
+
+        wait_until(save_snapshot)
+    with monkeypatch.context() as patch, CheckpointManager(dataset) as manager:
+        patch.setattr(SavedState, "open_part", refuse_part)
+        with pytest.raises(tidepool.OverloadedError):
+            manager.restore({"value": 0})
+    with CheckpointManager(dataset) as manager:
+        assert not manager.restore({"value": 0}).version
 
 
 @pytest.mark.xfail(

@@ -13,6 +13,7 @@ from tidepool.errors import (
     MalformedDataError,
     NotFoundError,
     OutOfRangeError,
+    OverloadedError,
     PermissionDeniedError,
     RetryableError,
     TidepoolError,
@@ -46,7 +47,7 @@ def _is_loss(error: Exception, saved: SavedState) -> bool:
     """Return whether the failure of a read means that a retry would not load `saved` either."""
     if saved.version:
         return isinstance(error, ChecksumMismatchError | MalformedDataError | OutOfRangeError)
-    is_refusal = isinstance(error, InvalidArgumentError | PermissionDeniedError)
+    is_refusal = isinstance(error, InvalidArgumentError | OverloadedError | PermissionDeniedError)
     return isinstance(error, TidepoolError) and not is_refusal
 
 
