@@ -332,6 +332,18 @@ def test_full_memory_keeps_the_old_snapshot(start_cluster, dataset):
     assert restore(launch(cluster, dataset, [0])) == ("version", "step-2")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all copies go to the other rack")
+def test_snapshots_continue_beside_a_rack_of_one_host(start_cluster, dataset):
+    cluster = start_cluster("--set", "host.snapshot_memory=60MiB", host_count=6)
+    cluster.stop("--only", "host")
+    for index, host in enumerate(cluster.get_processes("host")):
+        host.config_file.write_text(f'rack = "r{index // 5}"\n' + host.config_file.read_text())
+    cluster.start("--only", "host")
+    wait_until(lambda: cluster.run("status").stdout.count(b"  r0") == 5)
+    jobs = start_job(cluster, dataset, range(6))
+    assert [save(jobs, step, size=8 * MIB) for step in range(1, 7)] == list(range(1, 7))
+
+
 def test_a_later_attempt_fences_the_earlier_one(cluster, dataset):
     (old_job,) = start_job(cluster, dataset, [0])
     assert save([old_job], 1, size=MIB) == 1
