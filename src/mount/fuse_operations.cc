@@ -13,6 +13,7 @@
 
 #include "base/log.h"
 #include "base/result.h"
+#include "base/time.h"
 #include "mount/directory_tree.h"
 #include "mount/requester.h"
 
@@ -58,9 +59,10 @@ struct stat MakeStat(std::string_view path, const FileAttributes& attributes) {
   result.st_gid = kGroupId;
   result.st_size = static_cast<off_t>(attributes.size);
   result.st_blocks = static_cast<blkcnt_t>(CountSectors(attributes.size));
-  result.st_mtime =
-      std::chrono::system_clock::to_time_t(GetMountedVersion().GetInfo().published_at);
-  result.st_atime = result.st_ctime = result.st_mtime;
+  // The versions of a dataset can share a second, but never a millisecond.
+  const auto time = GetMountedVersion().GetInfo().published_at.time_since_epoch();
+  result.st_mtim = {.tv_sec = time / 1s, .tv_nsec = time % 1s / 1ns};
+  result.st_atim = result.st_ctim = result.st_mtim;
   return result;
 }
 

@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
+import tidepool
 from tests.support.cluster import wait_until
 from tests.support.trees import KIB, MIB, make_bytes, read_tree
 
@@ -53,6 +54,21 @@ def test_tree_is_identical_and_works_with_tar(
     subprocess.run(["tar", "-cf", tmp_path / "copy.tar", "-C", mountpoint, "."], check=True)
     subprocess.run(["tar", "-xf", "copy.tar", "--one-top-level"], check=True, cwd=tmp_path)
     assert read_tree(tmp_path / "copy") == objects
+
+
+def test_each_version_has_its_own_modification_time(cluster, dataset, mount_version, mountpoint):
+    client = tidepool.connect(cluster.client_config)
+    modification_times = []
+    for content in (b"old", b"new"):
+        with client.publish(dataset) as draft:
+            draft.write("key", content)
+        process = mount_version(draft.published.path)
+        modification_times.append((mountpoint / "key").stat().st_mtime_ns)
+        process.terminate()
+        process.wait()
+        expected_milliseconds = round(draft.published.published_at.timestamp() * 1000)
+        assert modification_times[-1] == expected_milliseconds * 1_000_000
+    assert modification_times[0] < modification_times[1]
 
 
 def test_named_pin_selects_the_version(cluster, dataset, mount_version, mountpoint):
