@@ -24,6 +24,7 @@ RequestGuard::RequestGuard(std::span<const Grant> grants, Method method, Descrip
                            const PeerIdentity& peer)
     : request_(std::move(request)),
       permissions_(GetPermissions(grants, peer, request_.client_name, request_.is_client_admin)),
+      peer_roles_(peer.roles),
       event_(MakeAuditEvent(method, peer)) {
   if (method == kPrepareHostRelease.GetId()) request_.is_audited = false;  // It changes nothing.
   if (peer.roles.Contains(Role::kNode) && request_.is_open_to_nodes)
@@ -146,6 +147,13 @@ RequestGuard::Description RequestGuard::DescribeRequest(const wire::SnapshotPoll
 }
 
 Task<Status> RequestGuard::Authorize(DatasetStore& datasets) {
+  // The roles of a method cannot express this, because its request selects the access.
+  if (request_.access == Access::kAdminister && !peer_roles_.Intersects(kPublisherRoles)) {
+    co_return MakeError(ErrorCode::kPermissionDenied,
+                        "permission denied: the caller has the roles [{}], and the request needs "
+                        "one of [{}]",
+                        peer_roles_.ToString(), kPublisherRoles.ToString());
+  }
   Status status;
   if (request_.access >= Access::kRead) status = ValidateDatasetName(request_.dataset);
   if (status && request_.access >= Access::kRead && request_.access != Access::kUpload)

@@ -83,6 +83,7 @@ class RequestGuard {
 
   Description request_;
   Permissions permissions_;
+  RoleSet peer_roles_;
   AuditEvent event_;
 };
 

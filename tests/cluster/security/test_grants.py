@@ -103,6 +103,21 @@ def test_only_the_creator_deletes_and_sets_the_retention(teams, dataset):
     teams.run("bob", f"delete absent-{dataset}@1", exit_code=3)
 
 
+def test_pin_of_a_deleted_version_needs_the_publisher_role(start_cluster):
+    teams = Teams(start_cluster("--secure", host_count=1))
+    teams.add_grants('\n[[grants]]\nprefix = ""\nread = ["*"]\nadmin = ["alice", "dave"]\n')
+    for _ in range(2):
+        teams.publish("alice", "model")
+    teams.run("admin", "recover")
+    teams.run("alice", "delete model@1")
+
+    command = "pin create model@1 rescue --deleted"
+    teams.assert_refused("dave", command, "has the roles [reader]")
+    assert teams.cluster.run_json("pin", "list", "model") == []
+    teams.run("alice", command)
+    assert teams.run("dave", "cat model/shard --pin rescue").stdout == b"content"
+
+
 def test_only_the_creator_changes_latest(teams, dataset):
     draft = teams.connect("bob").publish(dataset)
     draft.write("shard", b"replacement")
