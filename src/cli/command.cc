@@ -83,6 +83,18 @@ int ReportError(const Error& error, bool is_json) {
   return exit_code;
 }
 
+// Ends the output of a command whose action has succeeded. The exit code of a commit states its
+// outcome, which an output error does not change.
+Status FinishOutput(bool is_json) {
+  const Status status = FlushOutput();
+  if (status || unknown_outcome_message == nullptr) return status;
+  ReportError({ErrorCode::kIoError,
+               "the commit has succeeded, but its result could not be written to standard output: "
+               "see `tidepool ls DATASET --versions`"},
+              is_json);
+  return {};
+}
+
 // The first signal cancels the command, and its repetition terminates the process.
 void HandleInterrupt(int signal_number) {
   is_interrupted = true;
@@ -199,17 +211,18 @@ void SetAction(CLI::App& command, std::function<Status()> action) {
   command.preparse_callback([&command](size_t) { InheritGlobalOptions(command); });
   command.callback([&command, action = std::move(action)] {
     RefuseEmptyVariables(command);
+    const CLI::Option* json_flag = command.get_option_no_throw("--json");
+    const bool is_json = json_flag != nullptr && *json_flag;
     Status status;
     try {
-      status = action().and_then(FlushOutput);
+      status = action().and_then(std::bind_front(FinishOutput, is_json));
     } catch (const std::filesystem::filesystem_error& error) {
       status = MakeSystemError(error.code().value(), error.path1().string());
     } catch (const std::system_error& error) {
       status = MakeSystemError(error.code().value(), "cannot run " + command.get_name());
     }
     if (status) return;
-    const CLI::Option* json_flag = command.get_option_no_throw("--json");
-    throw CLI::RuntimeError(ReportError(status.error(), json_flag != nullptr && *json_flag));
+    throw CLI::RuntimeError(ReportError(status.error(), is_json));
   });
 }
 

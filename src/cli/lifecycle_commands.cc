@@ -47,7 +47,10 @@ Status RunRetention(const CommandContext& context, const std::string& dataset,
 }
 
 Status RunMarkComplete(const CommandContext& context, const std::string& dataset) {
-  return context.client.MarkComplete(dataset).transform([&](const VersionInfo& version) {
+  MarkCommitStarted(dataset, context.is_json);
+  const Result<VersionInfo> committed = context.client.MarkComplete(dataset);
+  if (GetErrorCode(committed) == ErrorCode::kCancelled) return MakeInterruptedCommitError(dataset);
+  return committed.transform([&](const VersionInfo& version) {
     PrintResult(context.is_json, version, std::format("{} is complete", FormatVersion(version)));
   });
 }

@@ -285,6 +285,30 @@ def test_signal_before_a_short_publish_publishes_nothing(cluster, dataset, tmp_p
     assert cluster.list_versions(dataset) == [1]
 
 
+def open_closed_pipe():
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    return os.fdopen(write_descriptor, "wb")
+
+
+def open_full_device():
+    return Path("/dev/full").open("wb")
+
+
+@pytest.mark.parametrize("open_output", [open_closed_pipe, open_full_device])
+def test_output_error_after_a_commit_gives_exit_code_zero(cluster, dataset, tmp_path, open_output):
+    directory = write_tree(tmp_path, {"key": b"content"})
+    for arguments in (
+        ["publish", dataset, directory],
+        ["rollback", f"{dataset}@1"],
+        ["mark-complete", dataset],
+    ):
+        with open_output() as output, cluster.spawn(*arguments, stdout=output) as process:
+            assert b"the commit has succeeded" in process.stderr.read()
+        assert process.returncode == 0
+    assert cluster.list_versions(dataset) == [1, 2]
+
+
 def test_checkpoint_caches_the_files_that_it_reuses(start_cluster):
     cluster = start_cluster(host_count=1)
     objects = {"frozen": make_bytes(5 * MIB), "small": b"content"}
