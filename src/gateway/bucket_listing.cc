@@ -64,13 +64,13 @@ class PageBuilder {
 
   // A missing version must not look empty, or a synchronizing client would delete its local copy.
   [[nodiscard]] S3Status HandleOpenError(std::string_view directory, S3Error error) const {
-    if (error.code != "NoSuchKey") return std::unexpected(std::move(error));
+    if (error.code != "NoSuchKey" && error.code != kRemovedVersionCode)
+      return std::unexpected(std::move(error));
     const bool is_requested =
         query_.prefix.starts_with(directory) || query_.start_after.starts_with(directory);
     if (!is_requested) return {};
-    error.code =
-        "NoSuchBucket";  // The only error that S3 clients expect as a listing's "not found".
-    return std::unexpected(std::move(error));
+    // The only error that S3 clients expect as a listing's "not found".
+    return MakeS3Error(404, "NoSuchBucket", "{}", error.message);
   }
 
   S3Status AddVersion(const std::string& directory) {

@@ -43,6 +43,18 @@ std::pair<std::string_view, std::string> SplitVersionedKey(std::string_view text
   return {text.substr(0, slash_index), std::string(text.substr(slash_index + 1))};
 }
 
+std::unexpected<S3Error> MakeMissingBucketError(std::string_view dataset) {
+  return MakeS3Error(404, "NoSuchBucket", "dataset {:?} does not exist", dataset);
+}
+
+// With status 404, a client would conclude that the version lacks the key. Some treat 410 alike.
+std::unexpected<S3Error> MakeRemovedVersionError(std::string_view dataset,
+                                                 std::string_view segment) {
+  return MakeS3Error(409, std::string(kRemovedVersionCode),
+                     "dataset {:?} has no version {:?}, which was deleted or may be lost", dataset,
+                     segment);
+}
+
 }  // namespace
 
 S3ObjectInfo DescribeObject(const Version& version, ObjectInfo object) {
@@ -56,10 +68,15 @@ BucketView::BucketView(GatewayState& state, std::string dataset)
     : state_(state), dataset_(std::move(dataset)) {}
 
 S3Result<VersionHistory> BucketView::FetchHistory() const {
+  auto history = FetchHistoryOfExistingDataset();
+  if (history && history->visible_versions.empty()) return MakeMissingBucketError(dataset_);
+  return history;
+}
+
+S3Result<VersionHistory> BucketView::FetchHistoryOfExistingDataset() const {
   auto history = state_.versions.FetchHistory(dataset_);
-  if (history ? history->visible_versions.empty() : history.error().code == ErrorCode::kNotFound) {
-    return MakeS3Error(404, "NoSuchBucket", "dataset {:?} does not exist", dataset_);
-  }
+  if (history ? history->highest_number == 0 : history.error().code == ErrorCode::kNotFound)
+    return MakeMissingBucketError(dataset_);
   return history;
 }
 
@@ -79,7 +96,13 @@ S3Result<Version> BucketView::OpenVersion(std::string_view segment) const {
     auto version = state_.versions.OpenVersion(dataset_, *number, *leases_);
     if (version || version.error().code != ErrorCode::kNotFound) return version;
   }
-  if (const auto history = FetchHistory(); !history) return std::unexpected(history.error());
+  const auto history = FetchHistoryOfExistingDataset();
+  if (!history) return std::unexpected(history.error());
+  // A visible version was published after the open.
+  if (number && *number <= history->highest_number &&
+      !std::ranges::contains(history->visible_versions, *number, &VersionInfo::number)) {
+    return MakeRemovedVersionError(dataset_, segment);
+  }
   return MakeS3Error(404, "NoSuchKey",
                      "dataset {:?} has no version {:?}; keys have the form VERSION/KEY", dataset_,
                      segment);
@@ -113,14 +136,14 @@ std::optional<ResolvedObject> BucketView::TryResolveObject(std::string_view vers
 S3Result<BucketView::NewestVersion> BucketView::OpenNewestVersion() const {
   // Retention can delete the newest version between the two calls, once there is a newer one.
   for (uint64_t previous_number = 0;;) {
-    auto history = FetchHistory();
+    auto history = FetchHistoryOfExistingDataset();
     if (!history) return std::unexpected(history.error());
+    if (history->visible_versions.empty()) return MakeRemovedVersionError(dataset_, "latest");
     const uint64_t number = history->visible_versions.back().number;
     const auto version = state_.versions.OpenVersion(dataset_, number, *leases_);
     if (version) return NewestVersion{*version, *std::move(history)};
-    if (version.error().code != ErrorCode::kNotFound || number == previous_number) {
-      return std::unexpected(version.error());
-    }
+    if (version.error().code != ErrorCode::kNotFound) return std::unexpected(version.error());
+    if (number == previous_number) return MakeRemovedVersionError(dataset_, "latest");
     previous_number = number;
   }
 }

@@ -13,6 +13,9 @@
 
 namespace tidepool {
 
+// The S3 error code for a key of a version that was deleted or may be lost.
+inline constexpr std::string_view kRemovedVersionCode = "InvalidObjectState";
+
 struct ResolvedObject {
   Version version;
   S3ObjectInfo info;  // Its key lacks the version segment.
@@ -30,7 +33,8 @@ class BucketView {
   // A dataset without a visible version is NoSuchBucket.
   [[nodiscard]] S3Result<VersionHistory> FetchHistory() const;
 
-  // Opens the version that a key's first `segment` names, or fails with NoSuchKey.
+  // Opens the version that a key's first `segment` names. It fails with NoSuchKey if no version
+  // has had that name, and with kRemovedVersionCode if one may have had it.
   [[nodiscard]] S3Result<Version> OpenVersion(std::string_view segment) const;
 
   // Returns whether a key or prefix starts with the number of an open version, so that its request
@@ -60,6 +64,8 @@ class BucketView {
     VersionHistory history;  // `version` is its last visible one.
   };
 
+  // Unlike FetchHistory, it succeeds if every version is deleted.
+  [[nodiscard]] S3Result<VersionHistory> FetchHistoryOfExistingDataset() const;
   [[nodiscard]] S3Result<NewestVersion> OpenNewestVersion() const;
   [[nodiscard]] S3Result<ResolvedObject> StatNewestObject(const std::string& key) const;
   // Resolves a range of "latest" that names its content. The caller still checks the condition.

@@ -72,7 +72,7 @@ def test_a_new_gateway_does_not_continue_the_download_of_a_lost_version(start_cl
     assert read_through_new_gateway("latest", "3-").status == 412
     number = cluster.publish("tokens", {"key": b"new-new"})
 
-    assert read_through_new_gateway(2, "3-").status == 404
+    assert read_through_new_gateway(2, "3-").status == 409
     assert read_through_new_gateway("latest", "3-").status == 412
     assert read_through_new_gateway(number, "3-").body == b"-new"
 
