@@ -47,10 +47,9 @@ for a dataset with a changed shard or a deleted version, and for every dataset a
 
 ## A restore: the numbers differ
 
-Since a recovery never reuses a number, the gateway no longer compares its open versions with the catalog each second, and no longer
-remembers replaced ones. New numbers alone were not enough: after a restore to version 1, that version looked like the only one, so a range
+Since a recovery never reuses a number, the gateway stopped comparing its open versions with the catalog each second, and
+remembering replaced ones. New numbers alone were not enough: after a restore to version 1, that version looked like the only one, so a range
 of `latest` could continue the lost version 2. The version list's highest number therefore includes the skipped range.
 
-One comparison stays, because it needs no request: each version list closes the open versions whose content id differs. It keeps `latest`
-right if etcd and the source are restored together and nobody runs `recover`. A read by number can then get the lost content until
-the next such list or the pin's timeout, and ranges can mix both. The deleted guard covered that for a gateway that kept running.
+Only the comparison in each version list stayed, which keeps `latest` right if etcd and the source are restored together and nobody runs `recover`.
+Ranges by number could then [mix two contents](../bugs/known-r11-gateway-mixes-restored-number.md), so the removal was a mistake, and is reversed.

@@ -94,6 +94,13 @@ S3Result<Version> BucketView::OpenVersion(std::string_view segment) const {
   }
   if (number) {
     auto version = state_.versions.OpenVersion(dataset_, *number, *leases_);
+    if (version && state_.versions.IsNumberReused(dataset_, *number)) {
+      return MakeS3Error(412, "PreconditionFailed",
+                         "a restore without `tidepool recover` has given version {1} of dataset "
+                         "\"{0}\" other content than this gateway has served: end the downloads "
+                         "of that number and restart the gateway",
+                         dataset_, *number);
+    }
     if (version || version.error().code != ErrorCode::kNotFound) return version;
   }
   const auto history = FetchHistoryOfExistingDataset();
@@ -129,7 +136,7 @@ std::optional<ResolvedObject> BucketView::TryResolveObject(std::string_view vers
   const auto version =
       number ? state_.versions.FindVersion(dataset_, *number, *leases_) : std::nullopt;
   auto object = version ? version->TryStat(key) : std::nullopt;
-  if (!object) return std::nullopt;
+  if (!object || state_.versions.IsNumberReused(dataset_, *number)) return std::nullopt;
   return ResolvedObject{*version, DescribeObject(*version, *std::move(object))};
 }
 
@@ -198,6 +205,7 @@ Result<bool> BucketView::HasUniqueContent(std::span<const S3ObjectInfo> objects,
     const auto version = state_.versions.OpenVersion(dataset_, number, *leases_);
     if (GetErrorCode(version) == ErrorCode::kNotFound) return false;
     if (!version) return std::unexpected(version.error());
+    if (state_.versions.IsNumberReused(dataset_, number)) return false;
     for (const S3ObjectInfo& object : objects) {
       const auto other = LookUpObject(*version, object.key);
       if (GetErrorCode(other) == ErrorCode::kNotFound) continue;

@@ -14,12 +14,22 @@
 namespace tidepool {
 namespace {
 
+constexpr Duration kValidationInterval = 1s;
+
 Task<> ExpireIdleVersions(Runtime& runtime, GatewayState& state, Duration pin_timeout) {
   while (true) {
     co_await runtime.clock().Sleep(std::max<Duration>(pin_timeout / 10, 10ms));
     const auto removed = std::make_shared<std::vector<Version>>(
         state.versions.RemoveIdleVersions(runtime.clock(), pin_timeout));
     if (!removed->empty()) co_await runtime.RunOnWorker([removed] { removed->clear(); });
+  }
+}
+
+// Requests do not wait for this, so an open version stays readable without the metadata service.
+Task<> ValidateVersionsPeriodically(Runtime& runtime, GatewayState& state) {
+  while (true) {
+    co_await runtime.clock().Sleep(kValidationInterval);
+    co_await runtime.RunOnWorker([&state] { state.versions.ValidateOpenVersions(); });
   }
 }
 
@@ -67,6 +77,7 @@ Status RunGateway(const GatewayConfig& config) {
                                          peer_timeout, kMaxSourceWorkerCount);
   if (!server) return std::unexpected(server.error());
   tasks.Spawn(ExpireIdleVersions(*loop, state, config.pin_timeout));
+  tasks.Spawn(ValidateVersionsPeriodically(*loop, state));
   LogInfo("gateway started",
           {{"endpoint", (security.tls ? "https://" : "http://") + server->address}});
   loop->Run(std::move(shutdown));

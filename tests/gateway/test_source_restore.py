@@ -4,6 +4,9 @@ import contextlib
 import shutil
 import signal
 
+import pytest
+
+from tests.support.cluster import wait_until
 from tests.support.servers import run_server
 
 
@@ -77,22 +80,56 @@ def test_a_new_gateway_does_not_continue_the_download_of_a_lost_version(start_cl
     assert read_through_new_gateway(number, "3-").body == b"-new"
 
 
-def test_latest_follows_a_restore_of_every_disk_without_a_recovery(start_cluster, tmp_path):
-    cluster = start_cluster(host_count=1)
+@contextlib.contextmanager
+def serve_across_restore_of_every_disk(cluster, backup_directory, *options):
+    """Yields a gateway that has served version 2, which the restored cluster lacks."""
     cluster.publish("tokens", {"key": b"one"})
     cluster.stop()
-    shutil.copytree(cluster.directory, tmp_path / "backup", ignore=shutil.ignore_patterns("*.sock"))
+    shutil.copytree(cluster.directory, backup_directory, ignore=shutil.ignore_patterns("*.sock"))
     cluster.start()
     cluster.publish("tokens", {"key": b"old"})
-    with run_server("gateway", "--threads", 1, environment=cluster.environment) as gateway:
+    with run_server(
+        "gateway", "--threads", 1, *options, environment=cluster.environment
+    ) as gateway:
         assert gateway.send_request("GET", "/tokens/latest/key").body == b"old"
         with keep_paused(gateway):
             cluster.stop()
             shutil.rmtree(cluster.directory)
-            (tmp_path / "backup").rename(cluster.directory)
+            backup_directory.rename(cluster.directory)
             cluster.start()
-            assert cluster.publish("tokens", {"key": b"new"}) == 2
+        yield gateway
+
+
+def test_latest_follows_a_restore_of_every_disk_without_a_recovery(start_cluster, tmp_path):
+    cluster = start_cluster(host_count=1)
+    with serve_across_restore_of_every_disk(cluster, tmp_path / "backup") as gateway:
+        rest = {"Range": "bytes=1-"}
+        assert gateway.send_request("GET", "/tokens/latest/key", rest).status == 412
+        assert cluster.publish("tokens", {"key": b"one"}) == 2
+        assert gateway.send_request("GET", "/tokens/latest/key").body == b"one"
+        # The catalog's versions are equal, but the range may continue the lost one.
+        assert gateway.send_request("GET", "/tokens/latest/key", rest).status == 412
+
+
+@pytest.mark.parametrize("pin_timeout", ["1ms", "10m"])
+def test_a_reused_number_is_refused(start_cluster, tmp_path, pin_timeout):
+    cluster = start_cluster(host_count=1)
+    options = ["--pin-timeout", pin_timeout]
+    with serve_across_restore_of_every_disk(cluster, tmp_path / "backup", *options) as gateway:
+        assert cluster.publish("tokens", {"key": b"new"}) == 2
+
+        def is_refused():
+            response = gateway.send_request("GET", "/tokens/2/key", {"Range": "bytes=1-"})
+            assert response.body != b"ew"
+            return response.status == 412
+
+        wait_until(is_refused)
         assert gateway.send_request("GET", "/tokens/latest/key").body == b"new"
+        for path in ("/tokens/2/key", "/tokens?prefix=2/"):
+            assert gateway.send_request("GET", path).status == 412
+        assert gateway.send_request("GET", "/tokens/1/key").body == b"one"
+    with run_server("gateway", "--threads", 1, environment=cluster.environment) as gateway:
+        assert gateway.send_request("GET", "/tokens/2/key").body == b"new"
 
 
 def test_an_open_version_is_readable_without_the_metadata_service(start_cluster, dataset):
