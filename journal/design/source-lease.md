@@ -73,3 +73,7 @@ The same principle removes three guesses.
 
 A rebuilt etcd and a staging copy wait too, because equal addresses can denote other machines. `recover` omits the wait only if no other etcd can have served the epoch:
 a member has run since the last pin round, or etcd has the same loopback addresses in the same boot, as with `tidepool up`.
+
+## Refusals and bases are answers too
+
+"Changes need no lease" holds only for their acknowledgement. A change that [finds nothing, or returns its base](../bugs/replaced-cluster-answers-without-lease.md), reads no source, and so needs the lease.

@@ -124,6 +124,25 @@ TEST_F(SourceLeaseTest, IsolatedClusterGivesNoStaleAnswerAfterATakeover) {
   ExpectNoStaleAnswerAfterTakeover();
 }
 
+TEST_F(SourceLeaseTest, IsolatedClusterResolvesNoBaseAndDeniesNothingAfterATakeover) {
+  StartOtherMeta(2s);
+  SetSourceSilent(true);
+  Require(other_client.Recover());
+  Require(other_client.BeginDraft({.dataset = "new"}));
+  Require(other_client.CreatePin(kDataset, 1, "new"));
+
+  MetaClient& stale = short_timeout_client;
+  const auto is_refused = FailsWith(ErrorCode::kUnavailable);
+  EXPECT_THAT(Run(stale.BeginDraft({.dataset = kDataset, .base_version = kLatestVersion})),
+              is_refused);
+  EXPECT_THAT(Run(stale.BeginDraft({.dataset = kDataset, .base_draft = "a"})), is_refused);
+  EXPECT_THAT(Run(stale.BeginDraft({.dataset = kDataset, .base_version = 2})), is_refused);
+  EXPECT_THAT(Run(stale.CreatePin(kDataset, 2, "other")), is_refused);
+  EXPECT_THAT(Run(stale.ReleasePin(kDataset, "new")), is_refused);
+  EXPECT_THAT(Run(stale.DeleteVersion(kDataset, 2)), is_refused);
+  EXPECT_THAT(Run(stale.SetRetention("new", 1)), is_refused);
+}
+
 TEST_F(SourceLeaseTest, WaitOutlastsARenewalJustBeforeTheClaim) {
   StartOtherMeta(2s);
   SetSourceSilent(true);

@@ -1,5 +1,7 @@
 #include "meta/server/meta_service.h"
 
+#include <algorithm>
+#include <array>
 #include <functional>
 #include <type_traits>
 #include <utility>
@@ -54,11 +56,26 @@ bool NeedsLease(Method /*method*/, const wire::PinGroupT& open) {
   return open.version == kLatestVersion && open.named_pin.empty();
 }
 
-bool NeedsLease(Method /*method*/, const wire::PinQueryT& query) { return query.name.empty(); }
+// The reply has the manifest of the base version.
+bool NeedsLease(Method /*method*/, const wire::DraftRequestT& request) {
+  return request.base_version == kLatestVersion || !request.base_draft.empty();
+}
 
-// A cluster that has taken over may have created the version or the pin that an open names.
+// Only a process pin cannot be the work of another cluster.
+bool NeedsLease(Method method, const wire::PinQueryT& query) {
+  return method == kListPins.GetId() && !ParseProcessPinName(query.name);
+}
+
+// These look up a dataset, version, draft or named pin, which a cluster that has taken over may
+// have created.
+constexpr std::array kLookupMethods = {
+    kOpenVersion.GetId(), kListVersions.GetId(), kCreateNamedPin.GetId(), kReleaseNamedPin.GetId(),
+    kBeginDraft.GetId(),  kAbortDraft.GetId(),   kDeleteVersion.GetId(),  kSetRetention.GetId()};
+
 Task<Status> RequireLeaseIfNotFound(SourceLease& lease, Method method, Status outcome) {
-  if (method != kOpenVersion.GetId() || GetErrorCode(outcome) != ErrorCode::kNotFound) co_return {};
+  if (GetErrorCode(outcome) != ErrorCode::kNotFound ||
+      !std::ranges::contains(kLookupMethods, method))
+    co_return {};
   co_return co_await lease.Require();
 }
 
