@@ -43,6 +43,18 @@ std::pair<std::string_view, std::string> SplitVersionedKey(std::string_view text
   return {text.substr(0, slash_index), std::string(text.substr(slash_index + 1))};
 }
 
+std::unexpected<S3Error> MakeMissingBucketError(std::string_view dataset) {
+  return MakeS3Error(404, "NoSuchBucket", "dataset {:?} does not exist", dataset);
+}
+
+// With status 404, a client would conclude that the version lacks the key. Some treat 410 alike.
+std::unexpected<S3Error> MakeRemovedVersionError(std::string_view dataset,
+                                                 std::string_view segment) {
+  return MakeS3Error(409, std::string(kRemovedVersionCode),
+                     "dataset {:?} has no version {:?}, which was deleted or may be lost", dataset,
+                     segment);
+}
+
 }  // namespace
 
 S3ObjectInfo DescribeObject(const Version& version, ObjectInfo object) {
@@ -56,10 +68,15 @@ BucketView::BucketView(GatewayState& state, std::string dataset)
     : state_(state), dataset_(std::move(dataset)) {}
 
 S3Result<VersionHistory> BucketView::FetchHistory() const {
+  auto history = FetchHistoryOfExistingDataset();
+  if (history && history->visible_versions.empty()) return MakeMissingBucketError(dataset_);
+  return history;
+}
+
+S3Result<VersionHistory> BucketView::FetchHistoryOfExistingDataset() const {
   auto history = state_.versions.FetchHistory(dataset_);
-  if (history ? history->visible_versions.empty() : history.error().code == ErrorCode::kNotFound) {
-    return MakeS3Error(404, "NoSuchBucket", "dataset {:?} does not exist", dataset_);
-  }
+  if (history ? history->highest_number == 0 : history.error().code == ErrorCode::kNotFound)
+    return MakeMissingBucketError(dataset_);
   return history;
 }
 
@@ -77,9 +94,22 @@ S3Result<Version> BucketView::OpenVersion(std::string_view segment) const {
   }
   if (number) {
     auto version = state_.versions.OpenVersion(dataset_, *number, *leases_);
+    if (version && state_.versions.IsNumberReused(dataset_, *number)) {
+      return MakeS3Error(412, "PreconditionFailed",
+                         "a restore without `tidepool recover` has given version {1} of dataset "
+                         "\"{0}\" other content than this gateway has served: end the downloads "
+                         "of that number and restart the gateway",
+                         dataset_, *number);
+    }
     if (version || version.error().code != ErrorCode::kNotFound) return version;
   }
-  if (const auto history = FetchHistory(); !history) return std::unexpected(history.error());
+  const auto history = FetchHistoryOfExistingDataset();
+  if (!history) return std::unexpected(history.error());
+  // A visible version was published after the open.
+  if (number && *number <= history->highest_number &&
+      !std::ranges::contains(history->visible_versions, *number, &VersionInfo::number)) {
+    return MakeRemovedVersionError(dataset_, segment);
+  }
   return MakeS3Error(404, "NoSuchKey",
                      "dataset {:?} has no version {:?}; keys have the form VERSION/KEY", dataset_,
                      segment);
@@ -106,21 +136,21 @@ std::optional<ResolvedObject> BucketView::TryResolveObject(std::string_view vers
   const auto version =
       number ? state_.versions.FindVersion(dataset_, *number, *leases_) : std::nullopt;
   auto object = version ? version->TryStat(key) : std::nullopt;
-  if (!object) return std::nullopt;
+  if (!object || state_.versions.IsNumberReused(dataset_, *number)) return std::nullopt;
   return ResolvedObject{*version, DescribeObject(*version, *std::move(object))};
 }
 
 S3Result<BucketView::NewestVersion> BucketView::OpenNewestVersion() const {
   // Retention can delete the newest version between the two calls, once there is a newer one.
   for (uint64_t previous_number = 0;;) {
-    auto history = FetchHistory();
+    auto history = FetchHistoryOfExistingDataset();
     if (!history) return std::unexpected(history.error());
+    if (history->visible_versions.empty()) return MakeRemovedVersionError(dataset_, "latest");
     const uint64_t number = history->visible_versions.back().number;
     const auto version = state_.versions.OpenVersion(dataset_, number, *leases_);
     if (version) return NewestVersion{*version, *std::move(history)};
-    if (version.error().code != ErrorCode::kNotFound || number == previous_number) {
-      return std::unexpected(version.error());
-    }
+    if (version.error().code != ErrorCode::kNotFound) return std::unexpected(version.error());
+    if (number == previous_number) return MakeRemovedVersionError(dataset_, "latest");
     previous_number = number;
   }
 }
@@ -175,6 +205,7 @@ Result<bool> BucketView::HasUniqueContent(std::span<const S3ObjectInfo> objects,
     const auto version = state_.versions.OpenVersion(dataset_, number, *leases_);
     if (GetErrorCode(version) == ErrorCode::kNotFound) return false;
     if (!version) return std::unexpected(version.error());
+    if (state_.versions.IsNumberReused(dataset_, number)) return false;
     for (const S3ObjectInfo& object : objects) {
       const auto other = LookUpObject(*version, object.key);
       if (GetErrorCode(other) == ErrorCode::kNotFound) continue;
