@@ -34,6 +34,18 @@ def is_trainer_epoch(epoch: int) -> bool:
     return any(trainer.current_epoch == epoch for trainer in _list_running_trainers())
 
 
+def get_trainer_ranks() -> tuple[int, int] | None:
+    """Return the data-parallel rank and size of a distributed trainer that has not finished.
+
+    An interrupted trainer counts, because its exception hooks count batches and save checkpoints.
+    """
+    interrupted = [trainer for trainer in _trainers if trainer.state.status == "interrupted"]
+    for trainer in _list_running_trainers() or interrupted:
+        if options := trainer.distributed_sampler_kwargs:
+            return options["rank"], options["num_replicas"]
+    return None
+
+
 def is_training_pass_starting() -> bool:
     """Return whether a trainer with the callback is fetching the first batch of an epoch."""
     return any(

@@ -16,6 +16,7 @@ import torch.distributed as dist
 
 from tidepool.client import connect
 from tidepool.errors import ConflictError, NotFoundError
+from tidepool.lightning._trainers import get_trainer_ranks
 from tidepool.loading._order import Order
 from tidepool.loading._schedule import Cursor, Ranks, get_launcher_ranks
 from tidepool.loading._shared_versions import share_version
@@ -33,6 +34,12 @@ _MAX_HANDLE_WRITER_COUNT = 64
 
 
 def get_default_ranks() -> Ranks:
+    """Return the data-parallel rank and size of a Lightning `Trainer`, or else of the process."""
+    ranks = get_trainer_ranks()
+    return Ranks(*ranks) if ranks else _get_process_ranks()
+
+
+def _get_process_ranks() -> Ranks:
     """Return the rank and world size of the default process group, or else of the launcher."""
     if dist.is_initialized():
         return Ranks(dist.get_rank(), dist.get_world_size())
@@ -209,7 +216,7 @@ class OrderCheck:
         With model parallelism a job has several such sets, and each may read other data. Return
         False if this process reveals a conflict.
         """
-        rank, world_size = self._ranks or get_default_ranks()
+        rank, world_size = self._ranks or _get_process_ranks()
         description += f" world_size={world_size}"
         digest = _digest_text(description)
         first = _find_different_text(store, "first", digest, description)

@@ -26,10 +26,12 @@ def report_batch(step, batch, pause_step):
         sys.stdin.read()
 
 
-def run_lightning(loader, checkpoint_path, pause_step, is_tensor_parallel=False):
+def run_lightning(loader, checkpoint_path, pause_step, is_tensor_parallel=False, split=None):
     import lightning
     from lightning.pytorch.plugins.environments import TorchElasticEnvironment
     from lightning.pytorch.strategies import ModelParallelStrategy
+
+    from tests.python.frameworks.test_lightning_loader_states import ForwardingLoader
 
     class Model(lightning.LightningModule):
         def __init__(self):
@@ -41,7 +43,8 @@ def run_lightning(loader, checkpoint_path, pause_step, is_tensor_parallel=False)
 
         def train_dataloader(self):
             # Lightning rebuilds a loader from its arguments here, and else from its attributes.
-            return DataLoader(loader.dataset, BATCH_SIZE)
+            created = DataLoader(loader.dataset, BATCH_SIZE)
+            return ForwardingLoader(created) if split == "wrapper" else created
 
         def training_step(self, batch):
             report_batch(self.global_step + 1, batch, pause_step)
@@ -59,6 +62,7 @@ def run_lightning(loader, checkpoint_path, pause_step, is_tensor_parallel=False)
         devices=2,
         strategy=ModelParallelStrategy(1, 2) if is_tensor_parallel else "ddp",
         plugins=TorchElasticEnvironment(),
+        use_distributed_sampler=split != "no_sampler",
         max_epochs=EPOCH_COUNT,
         barebones=True,
     )
@@ -115,6 +119,10 @@ def main(framework, version, output_directory, worker_count, pause_step=0):
     run_job = {
         "lightning": run_lightning,
         "tensor_parallel": functools.partial(run_lightning, is_tensor_parallel=True),
+        **{
+            split: functools.partial(run_lightning, is_tensor_parallel=True, split=split)
+            for split in ("no_sampler", "wrapper")
+        },
         "accelerate": run_accelerate,
         "fabric": run_fabric,
     }[framework]

@@ -256,8 +256,11 @@ def test_lightning_validates_on_all_samples_after_the_sanity_check(version, tmp_
     assert list(model.validation_tokens.values()) == [list(range(SAMPLE_COUNT))] * EPOCH_COUNT
 
 
-def test_ranks_of_one_tensor_parallel_replica_get_equal_batches(version, start_ranks, tmp_path):
-    ranks = start_ranks(2, JOB_SCRIPT, "tensor_parallel", version.info.path, tmp_path, 0)
+@pytest.mark.parametrize("scenario", ["tensor_parallel", "no_sampler", "wrapper"])
+def test_ranks_of_one_tensor_parallel_replica_get_equal_batches(
+    version, start_ranks, tmp_path, scenario
+):
+    ranks = start_ranks(2, JOB_SCRIPT, scenario, version.info.path, tmp_path, 0)
     for process in ranks:
         steps = [json.loads(line) for line in process.stdout if line.startswith("{")]
         assert [step["tokens"] for step in steps] == read_reference_batches(version, 4)
