@@ -45,10 +45,10 @@ def compare_arguments():
     }
 
 
-def open_around_publish():
+def open_around_publish(**options):
     if rank:
         dist.barrier()
-    dataset = create_dataset()
+    dataset = create_dataset(**options)
     if not rank:
         with tidepool.publish(name) as draft:
             draft.write("a", np.full(8, 100, np.uint16))
@@ -199,6 +199,7 @@ rank = dist.get_rank()
 scenarios = {
     "arguments": compare_arguments,
     "retention": open_around_publish,
+    "replica": lambda: open_around_publish(rank=0, world_size=1),
     "copy": resume_after_reading_copy,
     "dispatch": skip_dispatched_batches,
     "stateful": resume_from_the_last_batch,

@@ -47,6 +47,11 @@ def test_late_rank_opens_the_version_that_retention_deleted(client, version, sta
     assert sorted(first + second) == list(range(SAMPLE_COUNT))
 
 
+def test_ranks_of_the_only_replica_open_one_version(version, start_ranks):
+    expected = list(map(int, DataLoader(TokenWindowDataset(version, 1))))
+    assert run_job(start_ranks, version.dataset, "replica") == [expected, expected]
+
+
 def test_ranks_resume_after_a_hook_of_one_has_read_examples(version, start_ranks):
     first, second = run_job(start_ranks, version.dataset, "hook")
     expected = list(map(int, DataLoader(TokenWindowDataset(version, 1))))
@@ -186,6 +191,36 @@ def test_node_leaves_the_failed_attempt_when_a_successor_arrives(
     monkeypatch.setattr(_job_store, "wait_for_arrivals", wait_until_successor_joins)
     with enter_rank(1, 1, 1):
         assert TokenWindowDataset(dataset, 1).version.number == latest.number
+
+
+def test_opens_of_one_rank_alone_follow_latest_and_leave_split_datasets_equal(
+    dataset, publish_objects, enter_rank
+):
+    def publish_and_open(**options):
+        publish_objects({"a": np.arange(4, dtype=np.uint16)})
+        return TokenWindowDataset(dataset, 1, **options).version.number
+
+    with enter_rank(0):
+        assert [publish_and_open(rank=0, world_size=1) for _ in range(2)] == [1, 2]
+        assert publish_and_open() == 3
+    with enter_rank(1):
+        assert publish_and_open() == 3
+
+
+def test_unsplit_dataset_opens_after_the_host_of_the_store_has_exited(version, monkeypatch):
+    monkeypatch.setenv("TORCH_GLOO_LAZY_INIT", "1")
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    server = dist.TCPStore("127.0.0.1", 0, is_master=True)
+    store = dist.TCPStore("127.0.0.1", server.port)
+    dist.init_process_group("gloo", store=store, rank=1, world_size=2)
+    try:
+        del server
+        opened = TokenWindowDataset(version.dataset, 1, rank=0, world_size=1).version
+        assert opened.number == version.number
+        with pytest.raises(tidepool.NotFoundError):
+            TokenWindowDataset(f"{version.dataset}@9", 1, rank=0, world_size=1)
+    finally:
+        dist.destroy_process_group()
 
 
 def test_ranks_without_a_process_group_need_a_fixed_version(client, version, monkeypatch):
