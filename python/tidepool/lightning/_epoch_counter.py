@@ -1,6 +1,7 @@
 """Applies the epoch counter that Fabric passes to `loader.sampler.set_epoch`."""
 
 import sys
+import traceback
 
 import torch
 
@@ -53,6 +54,12 @@ def record_pass(progress: Progress, schedule: Schedule, *, is_restored: bool) ->
                 start.epoch, start.position + schedule.world_size * schedule.batch_size
             ),
         )
+
+
+def is_framework_call() -> bool:
+    """Return whether Fabric or a `Trainer` is calling `set_epoch`, also through a wrapper."""
+    frames = traceback.walk_stack(sys._getframe())
+    return any(frame.f_code.co_name == "_set_sampler_epoch" for frame, _ in frames)
 
 
 def _find_fabric_wrapper_id() -> int | None:

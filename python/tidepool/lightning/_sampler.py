@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import torch.utils.data
 
 from tidepool.errors import ConflictError, InvalidArgumentError
-from tidepool.lightning._epoch_counter import apply_counter, record_pass
+from tidepool.lightning._epoch_counter import apply_counter, is_framework_call, record_pass
 from tidepool.lightning._trainers import (
     count_pending_batches,
     is_trainer_epoch,
@@ -54,7 +54,13 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         return iter(self._sampler.dataset)  # Raises an error that names the supported uses.
 
     def set_epoch(self, epoch: int) -> None:
-        """Apply a framework's epoch counter. The callback applies a `Trainer`'s own value."""
+        """Select a program's `epoch`, or apply a framework's epoch counter.
+
+        The callback applies a `Trainer`'s own value.
+        """
+        if not (self._is_managed() or is_trainer_running() or is_framework_call()):
+            self._restart_epoch(epoch)
+            return
         if self._is_managed() and not is_trainer_epoch(epoch):
             self._sampler.select_epoch(epoch)
         # Lightning calls this on a reloaded loader before any hook, but its state takes precedence.
@@ -84,8 +90,7 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
             raise ConflictError(
                 "Lightning cannot resume this loader exactly without TidepoolResumeCallback: "
                 "install tidepool with pip, so that its entry point adds the callback, and keep it "
-                "in trainer.callbacks. Outside Lightning, call loader.set_epoch instead of "
-                "loader.sampler.set_epoch"
+                "in trainer.callbacks"
             )
         is_restored = self._sampler.get_progress().is_restored
         self._requests = {}
@@ -387,6 +392,17 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         ):
             return 0
         return self._sampler.create_schedule()._replace(start=cursor).count_batches()
+
+    def _restart_epoch(self, epoch: int) -> None:
+        """Select `epoch` as the loader does, but repeat an unfinished pass, as any sampler does."""
+        progress = self._sampler.acquire_progress(is_replaced=True)
+        progress.has_trainer, progress.successor = True, None
+        self._sampler.select_epoch(epoch)
+        if progress.cursor.position and not progress.is_restored:
+            declared = progress.declared
+            start = declared.cursor if declared and declared.epoch == epoch else Cursor(epoch)
+            progress.move_cursor(max(start, Cursor(epoch)))
+            progress.is_restored, progress.is_epoch_selected = bool(progress.cursor.position), True
 
     def _is_managed(self) -> bool:
         return self._sampler.has_progress() and self._sampler.get_progress().is_managed

@@ -278,6 +278,39 @@ def test_tuner_within_a_fit_consumes_no_samples(version, epochs, tmp_path, reuse
     assert model.batches == list(itertools.chain(*epochs[:4]))
 
 
+@pytest.mark.parametrize("uses_fabric", [False, True])
+@pytest.mark.parametrize("limit", [None, 3])
+def test_loop_that_selects_epochs_on_the_sampler_resumes(version, epochs, uses_fabric, limit):
+    def train_model(state=None, first_epoch=0, first_step=0):
+        loader, wrapper = create_fabric_loaders(version)
+        iterable, batches, checkpoints = wrapper if uses_fabric else loader, [], []
+        if state:
+            loader.load_state_dict(state)
+        for epoch in range(first_epoch, 4):
+            iterable.sampler.set_epoch(epoch)
+            steps = itertools.islice(iterable, limit and limit - first_step)
+            for step, batch in enumerate(steps, first_step + 1):
+                batches.append(batch.flatten().tolist())
+                checkpoints.append((len(batches), loader.state_dict(), epoch, step))
+            checkpoints.append((len(batches), loader.state_dict(), epoch + 1, 0))
+            first_step = 0
+        return batches, checkpoints
+
+    expected, checkpoints = train_model()
+    assert expected == [batch for epoch in epochs[:4] for batch in epoch[:limit]]
+    for batch_count, *checkpoint in checkpoints:
+        assert train_model(*checkpoint)[0] == expected[batch_count:], checkpoint
+
+
+@pytest.mark.parametrize("uses_fabric", [False, True])
+def test_repeated_sampler_epoch_returns_to_a_loaded_state(version, epochs, uses_fabric):
+    loader, wrapper = create_fabric_loaders(version)
+    loader.load_state_dict(create_state(version, 1, 8))
+    for limit in (1, 2, None):
+        loader.sampler.set_epoch(1)
+        assert take_batches(wrapper if uses_fabric else loader, limit) == epochs[1][2:][:limit]
+
+
 def test_repeated_sampler_epoch_repeats_an_unfinished_pass(version, epochs):
     loader = DataLoader(TokenWindowDataset(version, 1), 4)
     for limit in (2, 1, None):
