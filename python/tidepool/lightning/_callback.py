@@ -531,11 +531,15 @@ class ResumeHooks(TrainerCallback):
             batches.restore_iterator(index, has_ended=has_ended, is_cycled=is_cycled)
 
     def _convert_batch_count(self, trainer: Any, point: ResumePoint) -> int:
-        """Return the count of `point` for the current world size and batch size."""
-        samplers = self._samplers
-        if not samplers or point.layouts == [sampler.get_layout() for sampler in samplers]:
+        """Return the count of `point` for the current world size, batch size and mixture."""
+        samplers, has_several_loaders = self._samplers, len(self._list_loaders(trainer)) > 1
+        if not samplers:
             return point.batch_count
-        if len(self._list_loaders(trainer)) > 1:
+        # After a change of size, the count depends on the epoch's length, which a mixture changes.
+        is_length_kept = has_several_loaders or all(map(samplers[0].has_state, point.states))
+        if is_length_kept and point.layouts == [sampler.get_layout() for sampler in samplers]:
+            return point.batch_count
+        if has_several_loaders:
             # A loader that Lightning cycles is in a later epoch, at a position that proves nothing.
             aligned = [item for item in samplers if item.get_cursor().epoch == point.epoch]
             is_consistent = all(item.is_at_batch(point.batch_count) for item in aligned or samplers)

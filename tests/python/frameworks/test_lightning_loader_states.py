@@ -9,7 +9,7 @@ import torch
 from lightning.pytorch.utilities import CombinedLoader
 
 import tidepool
-from tests.python.frameworks.test_dataset_frameworks import create_trainer
+from tests.python.frameworks.test_dataset_frameworks import RecordingModel, create_trainer
 from tests.python.frameworks.test_lightning_resume import (
     Model,
     assert_resumes_from_every_hook,
@@ -90,6 +90,24 @@ def test_reloaded_wrapper_has_the_epochs_of_its_loader(version, tmp_path, reload
         fit_model(model, tmp_path, **options)
     assert wrapped.steps == unwrapped.steps
     assert_resumes_from_every_hook(create_model, tmp_path, STEP_HOOKS, **options)
+
+
+def test_mixture_change_after_a_batch_size_change_omits_no_batch(version, tmp_path):
+    path, tokens = tmp_path / "last.ckpt", []
+    # The second run ends at position 8, which is batch 3 of 17, and then batch 2 of 10.
+    for weights, batch_size, max_steps in [
+        (OLD_WEIGHTS, 2, 1),
+        (OLD_WEIGHTS, 3, 3),
+        ({"web": 1}, 3, 16),
+    ]:
+        model = RecordingModel()
+        loader = DataLoader(create_mixture(version, weights), batch_size)
+        trainer = create_trainer(tmp_path, max_steps=max_steps, enable_checkpointing=False)
+        trainer.fit(model, loader, ckpt_path=path if path.exists() else None)
+        trainer.save_checkpoint(path)
+        tokens += select_tokens(itertools.chain(*model.batches), "web")
+    assert len(tokens) > SIZES["web"]
+    assert tokens == read_tokens(create_source(version, "web"), 1, len(tokens))
 
 
 def create_model_without_resume_point(version, batch_sizes):
