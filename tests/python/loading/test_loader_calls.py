@@ -155,6 +155,17 @@ def test_open_iterator_does_not_discard_a_loaded_state(version):
     assert take_batches(loader) == take_batches(first)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a loop that continues its epoch makes these calls"
+)
+def test_limited_evaluation_that_selects_one_epoch_repeats_its_batches(version):
+    loader, passes = create_loader(version), []
+    for _ in range(2):
+        loader.set_epoch(0)
+        passes.append(take_batches(loader, 2))
+    assert passes[0] == passes[1]
+
+
 def test_last_step_may_select_the_next_epoch(version):
     loader = create_loader(version, 10)
     for step, _ in enumerate(loader, 1):
