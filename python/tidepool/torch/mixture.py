@@ -1,6 +1,10 @@
 """A weighted mixture of datasets."""
 
+from collections.abc import Mapping
+from typing import Unpack
+
 from tidepool import loading
+from tidepool.loading._resumable import SplitOptions
 from tidepool.torch.resumable import OrderedDataset, ResumableDataset
 
 
@@ -8,3 +12,14 @@ class MixtureDataset[Sample](loading.MixtureDataset[Sample], OrderedDataset[Samp
     __doc__ = loading.MixtureDataset.__doc__
 
     _source_type = ResumableDataset
+
+    def __init__(
+        self,
+        datasets: Mapping[str, ResumableDataset[Sample]],
+        weights: Mapping[str, float],
+        *,
+        seed: int = 0,
+        **options: Unpack[SplitOptions],
+    ) -> None:
+        super().__init__(datasets, weights, seed=seed, **options)
+        self.progress_group.sources = [dataset.progress_group for dataset in self._datasets]

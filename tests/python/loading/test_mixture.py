@@ -1,3 +1,4 @@
+import copy
 import itertools
 import json
 import types
@@ -130,6 +131,43 @@ def test_sources_continue_across_epochs_of_the_mixture(version):
     for name in WEIGHTS:
         source_tokens = select_tokens(tokens, name)
         assert source_tokens == read_tokens(create_source(version, name), 1, len(source_tokens))
+
+
+@pytest.mark.parametrize("is_created_first", [False, True])
+def test_second_mixture_of_the_same_datasets_needs_the_state(version, is_created_first):
+    sources = {name: create_source(version, name) for name in WEIGHTS}
+    first, weights = MixtureDataset(sources, WEIGHTS), {"web": 1, "code": 1}
+    early = MixtureDataset(sources, weights)
+    tokens = read_tokens(first, 4, 5)
+    second = early if is_created_first else MixtureDataset(sources, weights)
+    with pytest.raises(tidepool.ConflictError, match="another mixture has read dataset 'code'"):
+        read_tokens(second, 4, 1)
+    second.load_state_dict(first.state_dict())
+    tokens = select_tokens(tokens + read_tokens(second, 4, 5) + read_tokens(second, 4, 5), "web")
+    assert tokens == read_tokens(create_source(version, "web"), 1, len(tokens))
+    with pytest.raises(tidepool.ConflictError, match="another mixture"):
+        read_tokens(first, 4, 1)
+
+
+@pytest.mark.parametrize("scenario", ["copies", "set_epoch", "equal_weights", "preview"])
+def test_second_mixture_starts_again(version, scenario):
+    sources = {name: create_source(version, name) for name in WEIGHTS}
+    weights = WEIGHTS if scenario == "equal_weights" else {"web": 1, "code": 1}
+    read_tokens(MixtureDataset(sources, WEIGHTS), 4, 1 if scenario == "preview" else 5)
+    for name, source in sources.items():
+        if scenario == "copies":
+            sources[name] = copy.copy(source)
+        elif scenario == "set_epoch":
+            source.set_epoch(0)
+    expected = read_tokens(create_mixture(version, weights), 4, 5)
+    assert read_tokens(MixtureDataset(sources, weights), 4, 5) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an evaluation makes the same calls")
+def test_dataset_continues_after_a_mixture_has_read_it(version):
+    source = create_source(version, "web")
+    tokens = read_tokens(MixtureDataset({"": source}, {"": 1}), 4, 3) + read_tokens(source, 4, 3)
+    assert tokens == read_tokens(create_source(version, "web"), 4, 6)
 
 
 def test_source_starts_at_its_own_position(version):
