@@ -35,13 +35,14 @@ def is_trainer_epoch(epoch: int) -> bool:
 
 
 def get_trainer_ranks() -> tuple[int, int] | None:
-    """Return the data-parallel rank and size of a distributed trainer that has not finished.
+    """Return the data-parallel rank and size of a model-parallel trainer that has not finished.
 
     An interrupted trainer counts, because its exception hooks count batches and save checkpoints.
     """
     interrupted = [trainer for trainer in _trainers if trainer.state.status == "interrupted"]
     for trainer in _list_running_trainers() or interrupted:
-        if options := trainer.distributed_sampler_kwargs:
+        options = trainer.distributed_sampler_kwargs
+        if options and options["num_replicas"] != trainer.num_nodes * trainer.num_devices:
             return options["rank"], options["num_replicas"]
     return None
 
