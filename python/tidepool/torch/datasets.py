@@ -40,3 +40,6 @@ class MdsDataset(loading.MdsDataset, ResumableDataset[dict[str, Any]]):
 
 class ParquetDataset(loading.ParquetDataset, ResumableDataset[Any]):
     __doc__ = loading.ParquetDataset.__doc__
+
+    def _has_row_groups(self) -> bool:
+        return True

@@ -412,3 +412,16 @@ def test_loader_within_another_loaders_worker_yields_tensors(publish_indexed):
 
     loader = torch.utils.data.DataLoader(InputBatches(), None, num_workers=1)
     assert list(loader) == list(InputBatches())
+
+
+@pytest.mark.parametrize("conversion", ["to_pylist", "to_batches"])
+def test_parquet_samples_that_are_lists_are_not_transposed(publish_indexed, conversion):
+    version = publish_indexed(formats.create_numbered_objects("parquet"), "parquet")
+
+    class ConvertingDataset(tidepool.torch.ParquetDataset):
+        def decode_sample(self, byte_range, data):
+            return getattr(super().decode_sample(byte_range, data), conversion)()
+
+    expected = [getattr(table, conversion)() for table in read_all(ParquetDataset(version))[:3]]
+    loader = tidepool.torch.DataLoader(ConvertingDataset(version, shuffle=False), 3)
+    assert next(iter(loader)) == expected
