@@ -26,12 +26,15 @@ type DirectorySet = set[DirectoryId]
 class CreatedDirectories:
     """Once a directory has a stored file, the dataset alone decides whether it exists.
 
-    It exists here again if this process removes its last file, but not the directory.
+    It exists here again if this process removes its last file, but not the directory. No version
+    shows which of the two another process has removed, so `restores_target` decides for a copy.
     """
 
     def __init__(self) -> None:
         # The time since which each one is empty, or None if it is stored.
         self._empty_times: dict[DirectoryId, float | None] = {}
+        # For each path of a program's own `mkdir`, whether a directory has been copied into it.
+        self._has_directory_copy: dict[DirectoryId, bool] = {}
 
     def __contains__(self, directory: DirectoryId) -> bool:
         return directory in self._empty_times
@@ -47,6 +50,18 @@ class CreatedDirectories:
 
     def discard(self, directory: DirectoryId) -> None:
         self._empty_times.pop(directory, None)
+        self._has_directory_copy.pop(directory, None)
+
+    def add_explicit_path(self, directory: DirectoryId) -> None:
+        self._has_directory_copy.setdefault(directory, False)
+
+    def add_directory_copy(self, target: DirectoryId) -> None:
+        if target in self._has_directory_copy:
+            self._has_directory_copy[target] = True
+
+    def restores_target(self, target: DirectoryId, *, is_source_directory: bool) -> bool:
+        """Return whether a copy creates the absent `target` again, instead of taking its name."""
+        return self._has_directory_copy.get(target, False) or not is_source_directory
 
     def add_found_path(self, config_path: Path, location: Location, open_time: float) -> None:
         """Record that a version that was opened at `open_time` has `location`."""

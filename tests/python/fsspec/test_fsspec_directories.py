@@ -45,3 +45,20 @@ def test_directory_outlives_its_last_file(file_system, client, dataset, is_trans
         file_system.rm(f"{dataset}/queue/a")
         assert file_system.isdir(f"{dataset}/queue")
     assert fsspec.filesystem("tidepool").ls(f"{dataset}/queue") == []
+
+
+@pytest.mark.parametrize("method", ["put", "copy", "mv"])
+@pytest.mark.parametrize("suffix", ["", "/file"], ids=["file", "directory"])
+def test_copy_enters_a_directory_that_another_process_has_emptied(
+    file_system, client, dataset, publish_objects, tmp_path, method, suffix
+):
+    publish_objects({f"source/{name}{suffix}": b"1" for name in "abc"}).close()
+    file_system.get(f"{dataset}/source", str(tmp_path / "source"), recursive=True)
+    source_root = tmp_path if method == "put" else dataset
+    file_system.makedirs(inbox := f"{dataset}/inbox")
+    for name in "abc":
+        getattr(file_system, method)(f"{source_root}/source/{name}", inbox, recursive=bool(suffix))
+        if name == "a":
+            with client.publish(dataset, base="latest") as draft:
+                draft.remove(f"inbox/a{suffix}")
+    assert file_system.find(inbox) == [f"{inbox}/{name}{suffix}" for name in "bc"]
