@@ -8,7 +8,7 @@ import bisect
 import itertools
 import re
 from array import array
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import NamedTuple
 
 from fsspec.utils import glob_translate
@@ -16,6 +16,7 @@ from fsspec.utils import glob_translate
 from tidepool.draft import Draft
 from tidepool.errors import ConflictError, InvalidArgumentError, TidepoolError
 from tidepool.fsspec._read_set import ABSENT, get_fingerprint
+from tidepool.fsspec._unsafe_callers import is_checking_destination
 from tidepool.records import ObjectInfo
 from tidepool.version import Version
 
@@ -117,7 +118,9 @@ class InstanceListings:
         self._listings.pop(query[:2], None)
         self._absent_paths.discard(hash(query[:2]))
 
-    def add_listing(self, query: Query, keys: Iterable[str]) -> None:
+    def add_listing(self, query: Query, keys: Collection[str]) -> None:
+        if keys and is_checking_destination():  # The program does not see that result.
+            return
         self.remove_listing(query)
         if query.is_lookup:
             self._absent_paths.add(hash(query[:2]))
@@ -132,7 +135,7 @@ class InstanceListings:
                 is_outdated = not (listing.key_hashes or listing.is_compared)
             else:
                 is_outdated = listing.omits_key(key)
-            if is_outdated:
+            if is_outdated and not is_checking_destination():
                 self.remove_listing(query)
 
     def _compare_listing(self, listing: _Listing, base: Version) -> _Listing:
@@ -149,20 +152,20 @@ class InstanceListings:
                 self.remove_listing(listing.query)
         return listing
 
-    def omits_file(
+    def find_omitting_query(
         self, dataset: str, key: str, get_base: Callable[[], Version], *, is_removal: bool
-    ) -> bool:
-        """Return whether a change of `key` in a draft with that base erases an unlisted file."""
+    ) -> Query | None:
+        """Return the query whose result omitted `key`, if a draft with that base has the file."""
         listings = [
             self._compare_listing(item, get_base()) for item in self._find_listings(dataset, key)
         ]
         for listing in sorted(listings, key=lambda item: item.sequence_number, reverse=True):
             # As after `exists`, a program may remove what its workers have created since a lookup.
             if listing.omits_key(key) and not (is_removal and listing.query.is_lookup):
-                return key in get_base()
+                return listing.query if key in get_base() else None
             if listing.query.find_entry_key(key) == key:
                 break
-        return False
+        return None
 
     def create_refusal(self, dataset: str, key: str) -> TidepoolError:
         """As for a read, the second error is one that ends a retry loop."""

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from tidepool.errors import InvalidArgumentError
 
+_DIRECTORY_CLEAR_FUNCTION = "pyarrow.fs.FSSpecHandler._delete_dir_contents"
 _SPLIT_LOAD_FUNCTION = "datasets.dataset_dict.DatasetDict.load_from_disk"
 _LOAD_FUNCTIONS = (
     _SPLIT_LOAD_FUNCTION,
@@ -41,9 +42,13 @@ def is_called_by_cache() -> bool:
 def is_checking_destination() -> bool:
     """Return whether pyarrow lists a directory in order to empty it, or to require it empty."""
     callers = _list_callers()
-    return "pyarrow.fs.FSSpecHandler._delete_dir_contents" in callers or callers.issuperset(
+    return _DIRECTORY_CLEAR_FUNCTION in callers or callers.issuperset(
         ("pyarrow.fs.FSSpecHandler.get_file_info_selector", "pyarrow.dataset.write_dataset")
     )
+
+
+def is_clearing_directory() -> bool:
+    return _DIRECTORY_CLEAR_FUNCTION in _list_callers()
 
 
 def is_single_load() -> bool:

@@ -5,6 +5,7 @@ import contextlib
 import fsspec
 import pyarrow as pa
 import pyarrow.dataset
+import pyarrow.parquet
 import pytest
 
 from tests.python.fsspec.fsspec_operations import run_in_new_thread, write_url
@@ -173,3 +174,29 @@ def test_write_dataset_checks_the_newest_version(file_system, dataset, table, ad
         )
     expected_name = "other-0.parquet" if behavior == "error" else "part-0.parquet"
     assert file_system.find(f"{dataset}/output") == [f"{dataset}/output/{expected_name}"]
+
+
+@pytest.mark.parametrize("partitioning", [None, ["day"]])
+def test_delete_matching_keeps_an_unlisted_file(file_system, dataset, add_file, partitioning):
+    def write_table(table):
+        pyarrow.dataset.write_dataset(
+            table,
+            f"{dataset}/events",
+            filesystem=file_system,
+            format="parquet",
+            partitioning=partitioning,
+            partitioning_flavor="hive" if partitioning else None,
+            existing_data_behavior="delete_matching",
+        )
+
+    def read_table():
+        return pyarrow.parquet.read_table(f"{dataset}/events", filesystem=file_system)
+
+    write_table(pa.table({"row": [0, 1], "day": [0, 1]}))
+    table = read_table()
+    pyarrow.parquet.write_table(pa.table({"row": [2]}), stream := pa.BufferOutputStream())
+    directory = "events/day=1" if partitioning else "events"
+    add_file(f"{directory}/rows.parquet", stream.getvalue().to_pybytes())
+    with contextlib.nullcontext() if partitioning else pytest.raises(ConflictError, match="list"):
+        write_table(table)
+    assert sorted(read_table()["row"].to_pylist()) == [0, 1, 2]
