@@ -54,6 +54,7 @@ class Query(NamedTuple):
     delimiter: str = ""  # With "/", only the direct entries.
     pattern: KeyPattern | None = None  # Of the glob that has made the call.
     is_lookup: bool = False  # The call has found neither a file nor a directory of this name.
+    is_refresh: bool = False  # The call has `refresh=True`.
 
     @property
     def prefix(self) -> str:
@@ -145,7 +146,8 @@ class InstanceListings:
             keys = (entry if isinstance(entry, str) else entry.key for entry in entries)
             key_hashes = _hash_keys(filter(listing.omits_entry, keys))
             listing = listing._replace(key_hashes=key_hashes, is_compared=True)
-            if key_hashes:  # In this order, so that other threads always find one of the two.
+            if key_hashes or not listing.query.is_lookup:  # It still supersedes older listings.
+                # In this order, so that other threads always find one of the two.
                 self._listings[listing.query[:2]] = listing
                 self._absent_paths.discard(hash(listing.query[:2]))
             else:
@@ -159,12 +161,18 @@ class InstanceListings:
         listings = [
             self._compare_listing(item, get_base()) for item in self._find_listings(dataset, key)
         ]
+        refreshed_directory = None  # It supersedes the older listings of itself and its ancestors.
         for listing in sorted(listings, key=lambda item: item.sequence_number, reverse=True):
+            directory = listing.query.directory
+            if refreshed_directory is not None and len(directory) <= len(refreshed_directory):
+                continue
             # As after `exists`, a program may remove what its workers have created since a lookup.
             if listing.omits_key(key) and not (is_removal and listing.query.is_lookup):
                 return listing.query if key in get_base() else None
             if listing.query.find_entry_key(key) == key:
                 break
+            if listing.query.is_refresh:
+                refreshed_directory = directory
         return None
 
     def create_refusal(self, dataset: str, key: str) -> TidepoolError:
@@ -173,8 +181,8 @@ class InstanceListings:
         self._refused_files.add((dataset, key))
         return (InvalidArgumentError if is_retry else ConflictError)(
             f"another process has created {key!r} of dataset {dataset!r}, which this instance's "
-            "listing did not show: list it again with refresh=True, or use a new instance, "
-            "`fsspec.filesystem('tidepool')`"
+            "listing did not show: list that file's directory with refresh=True, or use a new "
+            "instance, `fsspec.filesystem('tidepool')`"
         )
 
 

@@ -200,3 +200,15 @@ def test_delete_matching_keeps_an_unlisted_file(file_system, dataset, add_file, 
     with contextlib.nullcontext() if partitioning else pytest.raises(ConflictError, match="list"):
         write_table(table)
     assert sorted(read_table()["row"].to_pylist()) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("method", ["find", "ls"])
+def test_refresh_of_a_subdirectory_ends_the_refusal(file_system, dataset, table, add_file, method):
+    add_file("table/rank/a")
+    file_system.find(dataset)
+    add_file("table/rank/b")
+    with pytest.raises(ConflictError, match="refresh=True"):
+        file_system.rm(table, recursive=True)
+    getattr(file_system, method)(table, refresh=True)
+    file_system.rm(table, recursive=True)
+    assert file_system.find(dataset) == [f"{dataset}/other/a"]
