@@ -36,14 +36,25 @@ def has_directory(version: Version | None, key: str) -> bool:
 
 
 class KeyPattern(NamedTuple):
+    text: str
     prefix: str
     expression: re.Pattern[str]
+
+    @property
+    def is_prefix(self) -> bool:
+        """Whether the pattern matches every name that starts with `prefix`."""
+        return self.text.removeprefix(self.prefix) in ("*", "**")
+
+    def covers_directory(self, key: str) -> bool:
+        """Return whether the directory `key` matches, or can contain a match."""
+        is_deeper = "**" in self.text or self.text.count("/") > key.count("/")
+        return is_deeper or bool(self.expression.match(key))
 
 
 def parse_key_pattern(text: str) -> KeyPattern | None:
     """Return None unless `text` has a wildcard."""
     prefix = re.split(r"[*?[]", text, maxsplit=1)[0]
-    return None if prefix == text else KeyPattern(prefix, re.compile(glob_translate(text)))
+    return None if prefix == text else KeyPattern(text, prefix, re.compile(glob_translate(text)))
 
 
 class Query(NamedTuple):
@@ -61,9 +72,12 @@ class Query(NamedTuple):
         directory_prefix = f"{self.directory}/".removeprefix("/")
         return max(directory_prefix, self.pattern.prefix if self.pattern else "", key=len)
 
+    def matches_key(self, key: str) -> bool:
+        return not self.pattern or bool(self.pattern.expression.match(key))
+
     def find_entry_key(self, key: str) -> str | None:
         """Return the entry by which the result would show `key`, which is below `directory`."""
-        if self.pattern and not self.pattern.expression.match(key):
+        if not self.matches_key(key):
             return None
         if key == self.directory or not self.delimiter:
             return key
@@ -76,9 +90,17 @@ class Query(NamedTuple):
             return
         if self.directory and self.directory in version:
             yield version.stat(self.directory)
+        directories: set[str] = set()  # A recursive glob also returns the matching directories.
         for page in version.list_pages(self.prefix, delimiter=self.delimiter):
-            yield from page.objects
-            yield from (prefix[:-1] for prefix in page.common_prefixes)
+            for entry in page.objects:
+                if self.matches_key(entry.key):
+                    yield entry
+                elif not self.delimiter:
+                    directories.update(list_ancestors(entry.key)[:-1])
+            for key in (prefix[:-1] for prefix in page.common_prefixes):
+                if not self.pattern or self.pattern.covers_directory(key):
+                    yield key
+        yield from sorted(filter(self.matches_key, directories))
 
 
 class _Listing(NamedTuple):
@@ -214,11 +236,12 @@ class TransactionListings:
             if query.is_lookup:
                 continue
             _require_equal_entries(query, self._versions[query.dataset, number], base)
-            entries = list(query.list_entries(base)) if query.delimiter else []
+            is_prefix = not query.pattern or query.pattern.is_prefix
+            entries = list(query.list_entries(base)) if query.delimiter or not is_prefix else []
             objects = [entry for entry in entries if not isinstance(entry, str)]
-            if len(objects) == len(entries):
+            if is_prefix and len(objects) == len(entries):
                 draft.expect_unchanged(prefixes=[query.prefix])
-            else:  # The prefix would also conflict with each change within a subdirectory.
+            else:  # The prefix would also cover the files of subdirectories, or unmatched ones.
                 draft.expect_unchanged(entry.key for entry in objects)
                 partly_expected.append(query)
         if partly_expected:

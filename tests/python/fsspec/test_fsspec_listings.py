@@ -212,3 +212,25 @@ def test_refresh_of_a_subdirectory_ends_the_refusal(file_system, dataset, table,
     getattr(file_system, method)(table, refresh=True)
     file_system.rm(table, recursive=True)
     assert file_system.find(dataset) == [f"{dataset}/other/a"]
+
+
+@pytest.mark.parametrize("pattern", ["table/*.csv", "*/*.csv", "**/*.csv"])
+@pytest.mark.parametrize("is_added_first", [False, True])
+def test_transaction_expects_only_the_matches_of_a_glob(
+    file_system, dataset, table, add_file, pattern, is_added_first
+):
+    def write_summary(concurrent_keys):
+        with file_system.transaction:
+            file_system.glob(f"{dataset}/{pattern}", refresh=True)
+            if not is_added_first:
+                file_system.pipe(f"{dataset}/count", concurrent_keys[0].encode())
+            for key in concurrent_keys:
+                add_file(key)
+            file_system.pipe(f"{dataset}/count", concurrent_keys[0].encode())
+
+    add_file("table/0.csv", b"old")
+    write_summary(["table/a", "table/train.log", "table/logs/a"])
+    for key in ("table/0.csv", "table/1.csv"):
+        with pytest.raises(ConflictError):
+            write_summary([key])
+    assert read_file(f"{dataset}/count") == b"table/a"
