@@ -103,19 +103,46 @@ class Query(NamedTuple):
         yield from sorted(filter(self.matches_key, directories))
 
 
-class _Listing(NamedTuple):
-    query: Query
-    sequence_number: int
-    key_hashes: "array[int]"  # Sorted. Of the listed entries, unless `is_compared`.
-    is_compared: bool = False  # `key_hashes` has the entries that a draft's base had in addition.
+class _Listing:
+    """The sorted hashes of a result's entries, and of those that a draft's base had in addition."""
 
-    def omits_entry(self, key: str) -> bool:
-        index = bisect.bisect_left(self.key_hashes, key_hash := hash(key))
-        return (key_hash in self.key_hashes[index : index + 1]) == self.is_compared
+    def __init__(self, query: Query, sequence_number: int, keys: Collection[str]) -> None:
+        self.query, self.sequence_number = query, sequence_number
+        self.key_hashes = _hash_keys(keys)
+        self._parent_hashes = _hash_keys({key.rpartition("/")[0] for key in keys})
+        self.added_hashes: array[int] | None = None  # At the first change below the directory.
+        self._removal_hashes: array[int] | None = None  # At the first removal beside an entry.
+
+    def _hash_added_entries(self, base: Version) -> "array[int]":
+        keys = (item if isinstance(item, str) else item.key for item in self.query.list_entries(base))
+        return _hash_keys(key for key in keys if not _has_key(self.key_hashes, key))
+
+    def compare_entries(self, base: Version) -> None:
+        """Find what the result lacks at the first change. Later files can be its workers'."""
+        if self.added_hashes is None:
+            self.added_hashes = self._hash_added_entries(base)
 
     def omits_key(self, key: str) -> bool:
-        entry_key = self.query.find_entry_key(key)
-        return entry_key is not None and self.omits_entry(entry_key)
+        if (entry_key := self.query.find_entry_key(key)) is None:
+            return False
+        if self.added_hashes is None:
+            return not _has_key(self.key_hashes, entry_key)
+        return _has_key(self.added_hashes, entry_key)
+
+    def omits_removed_key(self, key: str, base: Version) -> bool:
+        """A compaction writes its output before it removes the directory's files."""
+        if self.query.is_lookup:  # As after `exists`, a program may remove its workers' files.
+            return False
+        if not (self.query.matches_key(key) and _has_key(self._parent_hashes, key.rpartition("/")[0])):
+            return self.omits_key(key)
+        if self._removal_hashes is None:
+            self._removal_hashes = self._hash_added_entries(base)
+        return _has_key(self._removal_hashes, key)
+
+
+def _has_key(key_hashes: "array[int]", key: str) -> bool:
+    index = bisect.bisect_left(key_hashes, key_hash := hash(key))
+    return key_hash in key_hashes[index : index + 1]
 
 
 def _hash_keys(keys: Iterable[str]) -> "array[int]":
@@ -133,7 +160,7 @@ class InstanceListings:
     def _find_listings(self, dataset: str, key: str) -> Iterator[_Listing]:
         for directory in list_ancestors(key) if self._listings or self._absent_paths else ():
             if hash((dataset, directory)) in self._absent_paths:
-                yield _Listing(Query(dataset, directory, is_lookup=True), 0, array("q"))
+                yield _Listing(Query(dataset, directory, is_lookup=True), 0, ())
             elif listing := self._listings.get((dataset, directory)):
                 yield listing
 
@@ -148,32 +175,25 @@ class InstanceListings:
         if query.is_lookup:
             self._absent_paths.add(hash(query[:2]))
         else:
-            self._listings[query[:2]] = _Listing(query, next(_sequence_numbers), _hash_keys(keys))
+            self._listings[query[:2]] = _Listing(query, next(_sequence_numbers), keys)
 
     def add_found_path(self, dataset: str, key: str, *, is_directory: bool) -> None:
         """Forget each listing that the program now knows to be outdated."""
         for listing in self._find_listings(dataset, key):
             query = listing.query
             if is_directory and (key == query.directory or not query.delimiter):  # It is no entry.
-                is_outdated = not (listing.key_hashes or listing.is_compared)
+                is_outdated = not listing.key_hashes and listing.added_hashes is None
             else:
                 is_outdated = listing.omits_key(key)
             if is_outdated and not is_checking_destination():
                 self.remove_listing(query)
 
     def _compare_listing(self, listing: _Listing, base: Version) -> _Listing:
-        """Keep what `listing` lacks at the first change below it. Later files concern no read."""
-        if not listing.is_compared:
-            entries = listing.query.list_entries(base)
-            keys = (entry if isinstance(entry, str) else entry.key for entry in entries)
-            key_hashes = _hash_keys(filter(listing.omits_entry, keys))
-            listing = listing._replace(key_hashes=key_hashes, is_compared=True)
-            if key_hashes or not listing.query.is_lookup:  # It still supersedes older listings.
-                # In this order, so that other threads always find one of the two.
+        listing.compare_entries(base)
+        if listing.query.is_lookup:
+            if listing.added_hashes:  # In this order, so that other threads find one of the two.
                 self._listings[listing.query[:2]] = listing
-                self._absent_paths.discard(hash(listing.query[:2]))
-            else:
-                self.remove_listing(listing.query)
+            self._absent_paths.discard(hash(listing.query[:2]))
         return listing
 
     def find_omitting_query(
@@ -188,8 +208,7 @@ class InstanceListings:
             directory = listing.query.directory
             if refreshed_directory is not None and len(directory) <= len(refreshed_directory):
                 continue
-            # As after `exists`, a program may remove what its workers have created since a lookup.
-            if listing.omits_key(key) and not (is_removal and listing.query.is_lookup):
+            if listing.omits_removed_key(key, get_base()) if is_removal else listing.omits_key(key):
                 return listing.query if key in get_base() else None
             if listing.query.find_entry_key(key) == key:
                 break

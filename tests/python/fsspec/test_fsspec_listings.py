@@ -234,3 +234,27 @@ def test_transaction_expects_only_the_matches_of_a_glob(
         with pytest.raises(ConflictError):
             write_summary([key])
     assert read_file(f"{dataset}/count") == b"table/a"
+
+
+@pytest.mark.parametrize("method", LISTINGS)
+def test_removal_after_a_write_keeps_an_unlisted_file(file_system, table, add_file, method):
+    LISTINGS[method](file_system, table)
+    file_system.pipe(f"{table}/output", b"own")
+    assert file_system.size(f"{table}/output") == 3
+    add_file("table/b")
+    with pytest.raises(ConflictError, match="list"):
+        file_system.rm(f"{table}/?")
+    assert read_file(f"{table}/b") == b"concurrent"
+
+
+@pytest.mark.parametrize("method", LISTINGS)
+def test_driver_removes_its_workers_files(file_system, dataset, table, add_file, method):
+    LISTINGS[method](file_system, dataset)
+    file_system.pipe(f"{dataset}/scratch/config", b"own")
+    add_file("scratch/rank-0")
+    file_system.rm(f"{dataset}/scratch", recursive=True)
+    LISTINGS[method](file_system, table)
+    for key in ("table/b", "other/b"):
+        file_system.rm(table, recursive=True)
+        add_file(key)
+    assert file_system.find(table, refresh=True) == []
