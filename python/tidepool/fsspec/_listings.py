@@ -20,6 +20,8 @@ from tidepool.fsspec._unsafe_callers import is_checking_destination
 from tidepool.records import ObjectInfo
 from tidepool.version import Version
 
+_MAX_LISTINGS_PER_DIRECTORY = 64  # Each read and change below the directory checks all of them.
+
 _sequence_numbers = itertools.count(1)
 
 
@@ -72,6 +74,12 @@ class Query(NamedTuple):
         directory_prefix = f"{self.directory}/".removeprefix("/")
         return max(directory_prefix, self.pattern.prefix if self.pattern else "", key=len)
 
+    def supersedes_query(self, other: "Query") -> bool:
+        """Return whether this query covers every key of `other`, which has the same directory."""
+        is_complete = not (self.pattern or self.delimiter)
+        is_equal = (self.pattern, self.delimiter) == (other.pattern, other.delimiter)
+        return is_complete or is_equal or other.is_lookup
+
     def matches_key(self, key: str) -> bool:
         return not self.pattern or bool(self.pattern.expression.match(key))
 
@@ -109,12 +117,16 @@ class _Listing:
     def __init__(self, query: Query, sequence_number: int, keys: Collection[str]) -> None:
         self.query, self.sequence_number = query, sequence_number
         self.key_hashes = _hash_keys(keys)
-        self._parent_hashes = _hash_keys({key.rpartition("/")[0] for key in keys})
+        self._parent_hashes = _hash_keys(
+            {_get_parent(key) for key in keys if query.matches_key(key)}
+        )
         self.added_hashes: array[int] | None = None  # At the first change below the directory.
         self._removal_hashes: array[int] | None = None  # At the first removal beside an entry.
 
     def _hash_added_entries(self, base: Version) -> "array[int]":
-        keys = (item if isinstance(item, str) else item.key for item in self.query.list_entries(base))
+        keys = (
+            item if isinstance(item, str) else item.key for item in self.query.list_entries(base)
+        )
         return _hash_keys(key for key in keys if not _has_key(self.key_hashes, key))
 
     def compare_entries(self, base: Version) -> None:
@@ -133,11 +145,15 @@ class _Listing:
         """A compaction writes its output before it removes the directory's files."""
         if self.query.is_lookup:  # As after `exists`, a program may remove its workers' files.
             return False
-        if not (self.query.matches_key(key) and _has_key(self._parent_hashes, key.rpartition("/")[0])):
+        if not (self.query.matches_key(key) and _has_key(self._parent_hashes, _get_parent(key))):
             return self.omits_key(key)
         if self._removal_hashes is None:
             self._removal_hashes = self._hash_added_entries(base)
         return _has_key(self._removal_hashes, key)
+
+
+def _get_parent(key: str) -> str:
+    return key.rpartition("/")[0]
 
 
 def _has_key(key_hashes: "array[int]", key: str) -> bool:
@@ -150,10 +166,10 @@ def _hash_keys(keys: Iterable[str]) -> "array[int]":
 
 
 class InstanceListings:
-    """The last listing of each directory, in 8 bytes for each entry and without a pin."""
+    """The last listing of each directory and pattern, in 8 bytes an entry and without a pin."""
 
     def __init__(self) -> None:
-        self._listings: dict[tuple[str, str], _Listing] = {}
+        self._listings: dict[tuple[str, str], tuple[_Listing, ...]] = {}  # Oldest first.
         self._absent_paths: set[int] = set()  # The hashes of the lookups, which can be numerous.
         self._refused_files: set[tuple[str, str]] = set()
 
@@ -161,12 +177,20 @@ class InstanceListings:
         for directory in list_ancestors(key) if self._listings or self._absent_paths else ():
             if hash((dataset, directory)) in self._absent_paths:
                 yield _Listing(Query(dataset, directory, is_lookup=True), 0, ())
-            elif listing := self._listings.get((dataset, directory)):
-                yield listing
+            else:
+                yield from self._listings.get((dataset, directory), ())
+
+    def _remove_matching(self, query: Query, is_removed: Callable[[Query], bool]) -> None:
+        listings = self._listings.get(query[:2], ())
+        if retained := tuple(item for item in listings if not is_removed(item.query)):
+            self._listings[query[:2]] = retained
+        else:
+            self._listings.pop(query[:2], None)
+        self._absent_paths.discard(hash(query[:2]))
 
     def remove_listing(self, query: Query) -> None:
-        self._listings.pop(query[:2], None)
-        self._absent_paths.discard(hash(query[:2]))
+        """Remove the listings that `query` supersedes."""
+        self._remove_matching(query, query.supersedes_query)
 
     def add_listing(self, query: Query, keys: Collection[str]) -> None:
         if keys and is_checking_destination():  # The program does not see that result.
@@ -175,7 +199,9 @@ class InstanceListings:
         if query.is_lookup:
             self._absent_paths.add(hash(query[:2]))
         else:
-            self._listings[query[:2]] = _Listing(query, next(_sequence_numbers), keys)
+            listing = _Listing(query, next(_sequence_numbers), keys)
+            listings = (*self._listings.get(query[:2], ()), listing)
+            self._listings[query[:2]] = listings[-_MAX_LISTINGS_PER_DIRECTORY:]
 
     def add_found_path(self, dataset: str, key: str, *, is_directory: bool) -> None:
         """Forget each listing that the program now knows to be outdated."""
@@ -186,13 +212,13 @@ class InstanceListings:
             else:
                 is_outdated = listing.omits_key(key)
             if is_outdated and not is_checking_destination():
-                self.remove_listing(query)
+                self._remove_matching(query, query.__eq__)
 
     def _compare_listing(self, listing: _Listing, base: Version) -> _Listing:
         listing.compare_entries(base)
         if listing.query.is_lookup:
             if listing.added_hashes:  # In this order, so that other threads find one of the two.
-                self._listings[listing.query[:2]] = listing
+                self._listings[listing.query[:2]] = (listing,)
             self._absent_paths.discard(hash(listing.query[:2]))
         return listing
 

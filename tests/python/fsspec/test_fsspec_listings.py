@@ -258,3 +258,23 @@ def test_driver_removes_its_workers_files(file_system, dataset, table, add_file,
         file_system.rm(table, recursive=True)
         add_file(key)
     assert file_system.find(table, refresh=True) == []
+
+
+@pytest.mark.parametrize("method", ["glob", "find", "copy", "copy_to_other_dataset"])
+def test_each_listing_of_a_directory_protects_it(file_system, dataset, table, add_file, method):
+    add_file("table/rank/0.csv")
+    if method == "glob":
+        file_system.glob(f"{table}/*/*.csv")
+        file_system.glob(f"{table}/*/*.json")
+    elif method == "find":
+        file_system.find(table)
+        file_system.ls(table)
+    else:
+        archive = f"{dataset}/archive" if method == "copy" else f"{dataset}-archive/table"
+        file_system.copy(table, archive, recursive=True)
+    add_file("table/rank/1.csv")
+    with pytest.raises(ConflictError, match="list"):
+        file_system.rm(table, recursive=True)
+    file_system.ls(table + "/rank", refresh=True)
+    file_system.rm(table, recursive=True)
+    assert not file_system.exists(table)
