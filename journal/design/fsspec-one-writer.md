@@ -221,20 +221,22 @@ A listing shows an instance's pinned version, and a change applies to the newest
 
 | Scope | Call | Refused |
 |---|---|---|
-| Instance, also from a URL | `ls`, `find`, `walk`, `glob` | Replacing or removing a file that the directory's last listing omitted. A glob covers only its pattern. A rename erases nothing at its source |
+| Instance, also from a URL | `ls`, `find`, `walk`, `glob`, the source of `copy` | Replacing or removing a file that the last listing to cover it omitted. A glob covers only its pattern. A rename erases nothing at its source |
 | Instance | `info`, `isdir` or `exists` finds no path | Replacing a file at or below that path. A driver may still remove what its workers have created there |
 | Transaction | A listing before its first change | The commit, if the result differs by then |
 | Transaction | A lookup that finds no path, before its first change | The commit, if it changes an existing file at or below that path |
 
-An instance keeps the sorted hashes of a listing's entries. Its first change below the directory lists that again in the draft's base, and keeps only
-the additional entries. Without that step, a zarr array that was created in an absent directory could never overwrite its workers' chunks.
+An instance keeps the sorted hashes of a listing's entries, for the last 64 patterns of each directory. Its first change below the directory lists that again in the
+draft's base, and only the additional entries stay protected. Without that step, a zarr array that was created in an absent directory could never overwrite its workers' chunks.
+Removals beside a listed entry have their own comparison, at the first of them, because a compaction writes before it removes.
 A file is exempt once the instance has found it, or the process has read or written its current content.
 
 That protects equal names, but pyarrow's files can have other names than the existing ones. Its two listings of a destination therefore move the instance to the newest version.
+The program does not see them, so they [do not supersede its own](../bugs/delete-matching-erases-unlisted-file.md).
 
 Three cases remain:
 
 - A listing after a transaction's first change shows the draft's base, and is not expected. Two such transactions can each miss the other's new file. Neither erases it.
-- The service compares keys and prefixes. For a one-level listing with subdirectories, a prefix would conflict with every change below them, so the
+- The service compares keys and prefixes. For a one-level listing with subdirectories, or a glob such as `*.csv`, a prefix would cover other files too, so the
   client compares it with the newest version just before the commit. An entry that is added between the two is missed, and not erased.
 - A listing by one URL and a change by another meet only in a transaction.
