@@ -5,6 +5,7 @@ import contextlib
 import fsspec
 import pyarrow as pa
 import pyarrow.dataset
+import pyarrow.parquet
 import pytest
 
 from tests.python.fsspec.fsspec_operations import run_in_new_thread, write_url
@@ -173,3 +174,107 @@ def test_write_dataset_checks_the_newest_version(file_system, dataset, table, ad
         )
     expected_name = "other-0.parquet" if behavior == "error" else "part-0.parquet"
     assert file_system.find(f"{dataset}/output") == [f"{dataset}/output/{expected_name}"]
+
+
+@pytest.mark.parametrize("partitioning", [None, ["day"]])
+def test_delete_matching_keeps_an_unlisted_file(file_system, dataset, add_file, partitioning):
+    def write_table(table):
+        pyarrow.dataset.write_dataset(
+            table,
+            f"{dataset}/events",
+            filesystem=file_system,
+            format="parquet",
+            partitioning=partitioning,
+            partitioning_flavor="hive" if partitioning else None,
+            existing_data_behavior="delete_matching",
+        )
+
+    def read_table():
+        return pyarrow.parquet.read_table(f"{dataset}/events", filesystem=file_system)
+
+    write_table(pa.table({"row": [0, 1], "day": [0, 1]}))
+    table = read_table()
+    pyarrow.parquet.write_table(pa.table({"row": [2]}), stream := pa.BufferOutputStream())
+    directory = "events/day=1" if partitioning else "events"
+    add_file(f"{directory}/rows.parquet", stream.getvalue().to_pybytes())
+    with contextlib.nullcontext() if partitioning else pytest.raises(ConflictError, match="list"):
+        write_table(table)
+    assert sorted(read_table()["row"].to_pylist()) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("method", ["find", "ls"])
+def test_refresh_of_a_subdirectory_ends_the_refusal(file_system, dataset, table, add_file, method):
+    add_file("table/rank/a")
+    file_system.find(dataset)
+    add_file("table/rank/b")
+    with pytest.raises(ConflictError, match="refresh=True"):
+        file_system.rm(table, recursive=True)
+    getattr(file_system, method)(table, refresh=True)
+    file_system.rm(table, recursive=True)
+    assert file_system.find(dataset) == [f"{dataset}/other/a"]
+
+
+@pytest.mark.parametrize("pattern", ["table/*.csv", "*/*.csv", "**/*.csv"])
+@pytest.mark.parametrize("is_added_first", [False, True])
+def test_transaction_expects_only_the_matches_of_a_glob(
+    file_system, dataset, table, add_file, pattern, is_added_first
+):
+    def write_summary(concurrent_keys):
+        with file_system.transaction:
+            file_system.glob(f"{dataset}/{pattern}", refresh=True)
+            if not is_added_first:
+                file_system.pipe(f"{dataset}/count", concurrent_keys[0].encode())
+            for key in concurrent_keys:
+                add_file(key)
+            file_system.pipe(f"{dataset}/count", concurrent_keys[0].encode())
+
+    add_file("table/0.csv", b"old")
+    write_summary(["table/a", "table/train.log", "table/logs/a"])
+    for key in ("table/0.csv", "table/1.csv"):
+        with pytest.raises(ConflictError):
+            write_summary([key])
+    assert read_file(f"{dataset}/count") == b"table/a"
+
+
+@pytest.mark.parametrize("method", LISTINGS)
+def test_removal_after_a_write_keeps_an_unlisted_file(file_system, table, add_file, method):
+    LISTINGS[method](file_system, table)
+    file_system.pipe(f"{table}/output", b"own")
+    assert file_system.size(f"{table}/output") == 3
+    add_file("table/b")
+    with pytest.raises(ConflictError, match="list"):
+        file_system.rm(f"{table}/?")
+    assert read_file(f"{table}/b") == b"concurrent"
+
+
+@pytest.mark.parametrize("method", LISTINGS)
+def test_driver_removes_its_workers_files(file_system, dataset, table, add_file, method):
+    LISTINGS[method](file_system, dataset)
+    file_system.pipe(f"{dataset}/scratch/config", b"own")
+    add_file("scratch/rank-0")
+    file_system.rm(f"{dataset}/scratch", recursive=True)
+    LISTINGS[method](file_system, table)
+    for key in ("table/b", "other/b"):
+        file_system.rm(table, recursive=True)
+        add_file(key)
+    assert file_system.find(table, refresh=True) == []
+
+
+@pytest.mark.parametrize("method", ["glob", "find", "copy", "copy_to_other_dataset"])
+def test_each_listing_of_a_directory_protects_it(file_system, dataset, table, add_file, method):
+    add_file("table/rank/0.csv")
+    if method == "glob":
+        file_system.glob(f"{table}/*/*.csv")
+        file_system.glob(f"{table}/*/*.json")
+    elif method == "find":
+        file_system.find(table)
+        file_system.ls(table)
+    else:
+        archive = f"{dataset}/archive" if method == "copy" else f"{dataset}-archive/table"
+        file_system.copy(table, archive, recursive=True)
+    add_file("table/rank/1.csv")
+    with pytest.raises(ConflictError, match="list"):
+        file_system.rm(table, recursive=True)
+    file_system.ls(table + "/rank", refresh=True)
+    file_system.rm(table, recursive=True)
+    assert not file_system.exists(table)
