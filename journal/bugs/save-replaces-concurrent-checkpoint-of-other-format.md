@@ -3,9 +3,9 @@
 - **Found by:** A model-run test.
 - **Symptom:** `tidepool publish --checkpoint` committed while a save wrote its tensors, and the save then became `latest`.
 - **Cause:** The commit expected only `.metadata` to be unchanged, and both versions lacked it.
-- **Fix:** If the newest version lacks that key, the save repeats its check before the commit. If nothing was published since its first check, the
-  commit expects the whole dataset to be unchanged. After a log write only the repeated check applies, so a checkpoint between it and the commit
-  is still replaced. Closing that needs the metadata service to compare `is_checkpoint` in the commit.
-- **Rejected:** Always expecting the whole dataset would fail a first save at any log write during its upload.
-- **Cost:** Two more metadata requests for such a save, usually a job's first. A log write during its commit can fail it.
-- **Test:** `test_save_conflicts_with_a_concurrent_checkpoint_of_another_format` in `test_checkpoints.py`.
+- **Fix:** The metadata service refuses a checkpoint's commit that has no base and expects `.metadata`, if a complete checkpoint was published since its draft began.
+- **Failed attempt:** The client repeated its check before the commit, and expected the whole dataset to be unchanged. That missed a checkpoint after a log write,
+  and [a log write failed the save](log-writer-fails-first-save.md).
+- **Cost:** A concurrent commit with `is_checkpoint` fails the save even if it keeps `.metadata`. Metadata nodes of an earlier release lack the check.
+- **Test:** `test_save_conflicts_with_a_concurrent_checkpoint_of_another_format` and
+  `test_first_save_after_a_log_write_keeps_a_checkpoint_that_precedes_its_commit` in `test_checkpoints.py`.

@@ -68,7 +68,9 @@ Model-run tests broke the timed listing in [three ways](../bugs/later-listing-ma
 | List at the import of `tidepool.torch` | Rejected. Neither the dataset nor the configuration is known |
 | **Its baseline is empty** | Chosen. A rerun into a used dataset needs `allow_replacement`, which the manual already required |
 
-A load's listing reads nothing from the source, so an evaluator does not depend on a checkpoint that it never loads. A save compares an unknown version's `.metadata` with that of the newest known version instead.
+A listing also takes the newest checkpoint's fingerprint: the size and checksum of `.metadata` or of a manager's header, from the manifest. It
+[outlasts the listed numbers](../bugs/evaluation-commit-refuses-resumed-save.md), and needs no object's bytes, so an evaluator does not depend on a checkpoint that it never loads.
+If a load's [listing fails](../bugs/load-by-number-fails-in-source-outage.md), the baseline is the loaded version alone.
 
 Lightning's first save does list, because `trainer.save_checkpoint(URL)` overwrites a file on every file system, and has no `allow_replacement`. By default `ModelCheckpoint` gives a new job's files
 other names, so the exposed case is a resumed job, which has loaded.
@@ -78,4 +80,4 @@ other names, so the exposed case is a resumed job, which has loaded.
 - A job that pauses before its first request sends the same requests as one that starts after the successor.
 - A manager checks before and after its join. A successor that begins between the first check and the join is ended and loses its snapshots, but no version. An exact check needs the expected attempt in the join request.
 - A manager is refused if its predecessor publishes after its baseline, since a listing does not say which attempt published a version.
-- The [guard against another format](../bugs/save-replaces-concurrent-checkpoint-of-other-format.md) is not atomic after a concurrent log write.
+- Once retention has deleted all versions of a finished manager, its attempt [looks like a successor's](../bugs/evaluation-commit-refuses-resumed-save.md).

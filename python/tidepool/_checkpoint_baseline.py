@@ -6,17 +6,28 @@ See journal/design/checkpoint-conflicts.md.
 
 import contextlib
 import dataclasses
-import hashlib
 import sys
 from pathlib import Path
 
 from tidepool.client import Client, _parse_version
-from tidepool.errors import ConflictError, NotFoundError, PermissionDeniedError, RetryableError
-from tidepool.records import VersionInfo
+from tidepool.errors import (
+    ConflictError,
+    NotFoundError,
+    PermissionDeniedError,
+    RetryableError,
+    TidepoolError,
+)
+from tidepool.records import ObjectInfo, VersionInfo
 from tidepool.version import Version
 
 METADATA_KEY = ".metadata"
+HEADER_KEY = "checkpoint.json"  # Of a `CheckpointManager`, like the next key.
+INDEX_KEY = "index.json"
+_LOOKUP_TIMEOUT_SECONDS = 10
 _ADVICE = "stop the outdated job, or give each job its own dataset"
+
+# Identifies a checkpoint, also in later versions that change only other objects.
+type Fingerprint = tuple[ObjectInfo, ...] | str
 
 
 @dataclasses.dataclass
@@ -26,22 +37,38 @@ class Baseline:
     is_established: bool = False  # Afterwards only `allow_replacement` adds a listing.
     # Of the versions that a save may replace. After a restore, a later version's can be lower.
     numbers: frozenset[int] = frozenset()
-    # Of metadata. They identify a checkpoint in later versions that change only other objects.
-    digests: frozenset[bytes] = frozenset()
+    fingerprints: frozenset[Fingerprint] = frozenset()
     attempt: int = 0  # Of a `CheckpointManager` job that had no version.
     saved_number: int = 0  # Of its last save.
     saved_id: str = ""  # Of that save, whose prefix is another one in a forked child.
 
-    def add_listing(self, client: Client, dataset: str) -> list[VersionInfo]:
-        """Make the current versions and manager known, without a read from the source."""
+    def add_listing(self, client: Client, dataset: str) -> bool:
+        """Make the current versions and manager known, without a read of any object's bytes.
+
+        Return False if the newest version was deleted before its fingerprint was read.
+        """
         attempt = client._native.find_unpublished_attempt(dataset)
         versions = _list_versions(client, dataset)
         self.numbers |= {info.number for info in versions}
         self.attempt, self.is_established = attempt, True
-        return versions
+        try:
+            if versions:
+                with client.open(versions[-1].path) as newest:
+                    self.add_version(newest)
+        except TidepoolError as error:  # A damaged version can still be replaced.
+            return not isinstance(error, NotFoundError)
+        return True
 
-    def add_metadata(self, content: bytes) -> None:
-        self.digests |= {hashlib.sha256(content).digest()}
+    def add_version(self, version: Version) -> None:
+        """Make `version` known. If its manifest is unreadable, only its number identifies it."""
+        self.numbers |= {version.number}
+        with contextlib.suppress(TidepoolError):
+            # These load the manifest's pages. `stat` would wait as long as the source is down.
+            for key in (METADATA_KEY, HEADER_KEY, INDEX_KEY):
+                with contextlib.suppress(NotFoundError):
+                    version.read(key, length=0, timeout=_LOOKUP_TIMEOUT_SECONDS)
+            if fingerprint := get_fingerprint(version):
+                self.fingerprints |= {fingerprint}
 
     def require_known_manager(self, client: Client, dataset: str, remedy: str) -> None:
         """Call it before `require_known_checkpoint`, which covers a manager that has a version."""
@@ -72,16 +99,17 @@ class Baseline:
         for info in reversed(versions):
             if info is newest_known:
                 return None
-            if (content := read_metadata(client, info)) is None:
-                continue
-            is_known = (
-                any(own_id and own_id.encode() in content for own_id in own_ids)
-                or hashlib.sha256(content).digest() in self.digests
-                or (newest_known and content == read_metadata(client, newest_known))
-            )
+            with client.open(info.path) as version:
+                if (fingerprint := get_fingerprint(version)) is None:
+                    continue
+                is_known = (
+                    fingerprint in self.fingerprints
+                    or _has_save_id(version, own_ids)
+                    or fingerprint == read_fingerprint(client, newest_known)
+                )
             return None if is_known else info
         # Retention may have deleted a successor's checkpoint in favor of its export.
-        if not self.numbers and versions and versions[0].number > 1:
+        if versions and versions[0].number - 1 not in self.numbers | {0}:
             return next((info for info in reversed(versions) if not info.is_partial), None)
         return None
 
@@ -101,12 +129,27 @@ def _list_versions(client: Client, dataset: str) -> list[VersionInfo]:
         return []
 
 
-def read_metadata(client: Client, info: VersionInfo) -> bytes | None:
-    """Return None if `info` is no checkpoint, and its content id if it has another format."""
+def get_fingerprint(version: Version) -> Fingerprint | None:
+    """Return None if `version` has no checkpoint, and the content id for a third-party format."""
+    keys = [METADATA_KEY, HEADER_KEY] if INDEX_KEY in version else [METADATA_KEY]
+    if entries := tuple(version.stat(key) for key in keys if key in version):
+        return entries
+    info = version.info
+    return info.content_id if info.is_checkpoint and not info.is_partial else None
+
+
+def read_fingerprint(client: Client, info: VersionInfo | None) -> Fingerprint | None:
+    if info is None:
+        return None
     with client.open(info.path) as version:
-        if METADATA_KEY in version:
-            return version.read(METADATA_KEY)
-    return info.content_id.encode() if info.is_checkpoint and not info.is_partial else None
+        return get_fingerprint(version)
+
+
+def _has_save_id(version: Version, save_ids: tuple[str, ...]) -> bool:
+    if not (save_ids and METADATA_KEY in version):
+        return False
+    content = version.read(METADATA_KEY)
+    return any(save_id and save_id.encode() in content for save_id in save_ids)
 
 
 def is_first_rank() -> bool:
@@ -122,7 +165,8 @@ def is_opened_as_latest(version: Version) -> bool:
 def _list_once(client: Client, dataset: str) -> None:
     baseline = get_process_baseline(client, dataset)
     if not baseline.is_established:
-        with contextlib.suppress(PermissionDeniedError):  # Such a client cannot save.
+        # A load by number or pin needs no listing. The baseline is then only the loaded version.
+        with contextlib.suppress(PermissionDeniedError, RetryableError):
             baseline.add_listing(client, dataset)
 
 
@@ -132,10 +176,13 @@ def open_for_load(client: Client, path: str, pin: str | None = None) -> Version:
     if is_first_rank():  # A listing after the open could include a newer checkpoint.
         _list_once(client, dataset)
     try:
-        return client.open(path, pin=pin)
+        version = client.open(path, pin=pin)
     except NotFoundError:
         get_process_baseline(client, dataset).is_established = True
         raise
+    if is_first_rank():
+        establish_baseline(version, is_coordinator=False)  # A failed listing is not repeated.
+    return version
 
 
 def establish_baseline(version: Version, is_coordinator: bool) -> None:
@@ -145,7 +192,6 @@ def establish_baseline(version: Version, is_coordinator: bool) -> None:
         return
     # A job that resumes from an earlier version replaces the later ones.
     if is_coordinator and not is_opened_as_latest(version):
-        with contextlib.suppress(RetryableError):  # An open version needs no metadata service.
-            _list_once(version.client, version.dataset)
-    baseline.numbers |= {version.number}
+        _list_once(version.client, version.dataset)
+    baseline.add_version(version)
     baseline.is_established = True

@@ -7,12 +7,14 @@ and those that it has loaded or written since. See journal/design/checkpoint-con
 import contextlib
 import os
 import posixpath
+import weakref
+from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 from tidepool._call_stack import find_caller_variables
 from tidepool._checkpoint_baseline import is_first_rank, is_opened_as_latest
 from tidepool.draft import Draft
-from tidepool.errors import ConflictError, NotFoundError
+from tidepool.errors import ConflictError, NotFoundError, RetryableError
 from tidepool.version import Version
 
 _SUFFIX = ".ckpt"
@@ -23,6 +25,18 @@ type _Fingerprint = tuple[int, int]  # A file's size and checksum.
 _baselines: dict[_DirectoryId, set[_Fingerprint]] = {}
 # Each `fit` of a forking strategy is a new job, which continues the saves of an earlier child.
 os.register_at_fork(after_in_child=_baselines.clear)
+_launched_ranks: weakref.WeakSet[BaseProcess] = weakref.WeakSet()
+
+
+def _reset_after_launch() -> None:
+    """If the caller's trainer has run in child processes, continue their saves as a new job."""
+    variables = find_caller_variables("Trainer.save_checkpoint")
+    launcher = variables["self"].strategy.launcher if variables else None
+    for rank in getattr(launcher, "procs", []):
+        # A forked rank inherits those of an earlier launch.
+        if getattr(rank, "_parent_pid", None) == os.getpid() and rank not in _launched_ranks:
+            _launched_ranks.add(rank)
+            _baselines.clear()
 
 
 def _get_directory_id(owner: Version | Draft, key: str) -> _DirectoryId:
@@ -51,7 +65,10 @@ def record_lightning_load(version: Version, key: str) -> None:
         if is_opened_as_latest(version):
             _baselines[directory_id] = _list_fingerprints(version, key)
         else:  # A job that resumes from an earlier version replaces the later files.
-            with contextlib.suppress(NotFoundError), version.client.open(version.dataset) as latest:
+            with (
+                contextlib.suppress(NotFoundError, RetryableError),  # The load needs no `latest`.
+                version.client.open(version.dataset) as latest,
+            ):
                 _baselines[directory_id] = _list_fingerprints(latest, key)
     _baselines.setdefault(directory_id, set()).add(_get_fingerprint(version, key))
 
@@ -67,6 +84,7 @@ def require_known_file(draft: Draft, key: str) -> None:
     """If the caller is a save of Lightning, refuse to overwrite a file outside the baseline."""
     if not (key.endswith(_SUFFIX) and find_caller_variables("_atomic_save")):
         return
+    _reset_after_launch()
     preview = draft.preview()
     if (directory_id := _get_directory_id(draft, key)) not in _baselines:
         _baselines[directory_id] = _list_fingerprints(preview, key)

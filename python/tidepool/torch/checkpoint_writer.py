@@ -189,7 +189,8 @@ class CheckpointWriter(OrderedWriter, BlockingAsyncStager):
             require_planned_items(metadata)
             draft.write(METADATA_KEY, pickle.dumps(metadata))
             # The delayed commit of a dead job must not become `latest` after its successor's save.
-            call.conflict_check.guard_commit(draft)
+            # The service then also refuses it after a checkpoint of any other format.
+            draft.expect_unchanged([METADATA_KEY])
             writers = [_METADATA_WRITER, *map(_get_writer_name, range(len(results)))]
             self.published = published = commit_draft(self._client, draft, writers)
         setattr(metadata, VERSION_ATTRIBUTE, published.number)

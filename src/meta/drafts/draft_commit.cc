@@ -215,6 +215,23 @@ Status CheckSuccessorsAreRetained(const DatasetState& state, const wire::CommitR
   return {};
 }
 
+// A PyTorch save expects `.metadata` to be unchanged, but a checkpoint of another format lacks it.
+Status CheckSaveIsCurrent(const DatasetState& state, const DraftRecord& draft,
+                          const CommitInputs& inputs) {
+  const std::string pattern = std::string(".metadata") + kKeyTerminator;
+  if (!draft.is_checkpoint || inputs.parent ||
+      !std::ranges::contains(inputs.unchanged_patterns, pattern)) {
+    return {};
+  }
+  const auto* checkpoint = state.FindLastRecord<VersionRecord>([](const VersionRecord& version) {
+    return version.is_checkpoint && !version.is_partial && version.state < VersionState::kDeleting;
+  });
+  if (checkpoint == nullptr || checkpoint->number <= draft.expected_version) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "another writer published a checkpoint as version {} during the save",
+                   checkpoint->number);
+}
+
 // Returns the reservation of `attempt`, whose merge on `state` lost a race after `elapsed`.
 CommitReservation MakeReservation(const DatasetState& state, const std::string& attempt,
                                   Duration elapsed) {
@@ -374,6 +391,7 @@ Result<bool> AssignNumber(ServiceContext& context, const PreparedCommit& commit,
   if (!manifest && commit.is_parent_readable)
     return RefuseRequest(transaction, **open_draft, request, manifest.error());
   Status status = commit.validation.and_then([&] { return CheckUploadIsCurrent(current, draft); });
+  if (status) status = CheckSaveIsCurrent(current, draft, inputs);
   // A recovery can keep the commit and lose a pending setting.
   for (const uint64_t retain_count :
        std::set{current.head.retention.retain_count, current.head.GetDurableRetainCount()}) {

@@ -372,7 +372,6 @@ def test_save_conflicts_with_a_concurrent_checkpoint_of_another_format(
     assert client.list_versions(dataset)[-1].draft == "successor"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the commit ignores is_checkpoint")
 def test_first_save_after_a_log_write_keeps_a_checkpoint_that_precedes_its_commit(
     client, dataset, file_system, monkeypatch
 ):
@@ -397,6 +396,57 @@ def test_log_write_does_not_fail_the_first_save(client, dataset, file_system):
     planner = BlockingSavePlanner(lambda: file_system.pipe(f"{dataset}/log", b"saving"))
     save_step(dataset, 1, planner=planner)
     assert client.list_versions(dataset)[-1].is_checkpoint
+
+
+def test_log_write_just_before_the_commit_does_not_fail_the_first_save(
+    client, dataset, file_system, monkeypatch
+):
+    commit = tidepool.Draft.commit
+
+    def commit_after_log_write(*arguments):
+        monkeypatch.setattr(tidepool.Draft, "commit", commit)
+        file_system.pipe(f"{dataset}/log", b"saving")
+        return commit(*arguments)
+
+    monkeypatch.setattr(tidepool.Draft, "commit", commit_after_log_write)
+    save_step(dataset, 1)
+    assert [info.is_checkpoint for info in client.list_versions(dataset)] == [False, True]
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+@pytest.mark.parametrize("version", ["latest", "1", "2"])
+@pytest.mark.parametrize("method", ["reader", "url", "load_checkpoint"])
+def test_baseline_outlasts_the_numbers_of_its_versions(
+    client, dataset, tmp_path, method, version, has_successor
+):
+    for step in (1, 2):
+        save_as_another_job(client, dataset, tmp_path / str(step), step)
+    if method == "reader":
+        dcp.load({"step": 0}, storage_reader=CheckpointReader(f"{dataset}@{version}"))
+    elif method == "url":
+        dcp.load({"step": 0}, checkpoint_id=f"tidepool://{dataset}@{version}")
+    else:
+        load_checkpoint(f"{dataset}@{version}", {"step": 0})
+    client.set_retention(dataset, 1)
+    if has_successor:
+        save_as_another_job(client, dataset, tmp_path / "successor", 100)
+    for _ in range(2):
+        commit_evaluation(client, dataset)
+    with contextlib.suppress(dcp.CheckpointException):
+        save_step(dataset, 3)
+    assert load_steps(client, dataset) == [100 if has_successor else 3]
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_job_that_has_saved_replaces_only_its_own_export(client, dataset, tmp_path, has_successor):
+    save_step(dataset, 1)
+    client.set_retention(dataset, 1)
+    if has_successor:
+        save_as_another_job(client, dataset, tmp_path, 100)
+    export = publish_weights(client, dataset)
+    with contextlib.suppress(dcp.CheckpointException):
+        save_step(dataset, 2)
+    assert (client.list_versions(dataset) == [export]) == has_successor
 
 
 @pytest.mark.parametrize("origin", ["saved", "@latest", "@1", "@2"])

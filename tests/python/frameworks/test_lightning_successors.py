@@ -1,6 +1,8 @@
 """An outdated Lightning job that saves by URL must not overwrite its successor's files."""
 
 import io
+import subprocess
+import sys
 
 import pytest
 import torch
@@ -9,6 +11,35 @@ from lightning.pytorch.plugins import TorchCheckpointIO
 import tidepool
 
 pytestmark = pytest.mark.usefixtures("client")
+
+LAUNCHING_JOB = """
+import sys
+import lightning
+import torch
+from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.demos.boring_classes import BoringModel
+import tidepool
+
+if __name__ == "__main__":
+    dataset, strategy = sys.argv[1:]
+    url = f"tidepool://{dataset}/run/last.ckpt"
+    for epoch_count in (1, 2):
+        directory = url.rpartition("/")[0]
+        callback = ModelCheckpoint(directory, save_last=True, enable_version_counter=False)
+        trainer = lightning.Trainer(
+            accelerator="cpu", devices=2, strategy=strategy, max_epochs=epoch_count, logger=False,
+            limit_train_batches=1, limit_val_batches=0, callbacks=callback,
+        )
+        trainer.fit(BoringModel(), ckpt_path=url if epoch_count > 1 else None)
+        trainer.save_checkpoint(url)
+    with tidepool.publish(dataset, base="latest") as draft:
+        draft.write("run/last.ckpt", b"successor")
+    try:
+        trainer.save_checkpoint(url)
+    except tidepool.ConflictError:
+        sys.exit(0)
+    sys.exit("the save has replaced the successor's file")
+"""
 
 
 def save_step(dataset, step):
@@ -50,6 +81,15 @@ def test_job_replaces_only_the_files_of_its_baseline(client, dataset, origin, ha
         else:
             save_step(dataset, step)
         assert read_latest_step(client, dataset) == (100 if has_successor else step)
+
+
+@pytest.mark.parametrize("strategy", ["ddp_fork", "ddp_spawn"])
+def test_launching_process_replaces_only_the_files_of_its_ranks(
+    dataset, tmp_path, monkeypatch, strategy
+):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    (tmp_path / "job.py").write_text(LAUNCHING_JOB)
+    subprocess.run([sys.executable, "job.py", dataset, strategy], cwd=tmp_path, check=True)
 
 
 @pytest.mark.parametrize("remedy", ["load", "remove"])

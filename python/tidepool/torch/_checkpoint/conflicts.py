@@ -1,21 +1,13 @@
 """Lets the save of a `CheckpointWriter` replace only a checkpoint in its process's baseline."""
 
-import contextlib
 import dataclasses
 import os
 import uuid
 
 from torch.distributed.checkpoint.metadata import Metadata
 
-from tidepool._checkpoint_baseline import (
-    METADATA_KEY,
-    get_process_baseline,
-    read_metadata,
-)
+from tidepool._checkpoint_baseline import get_process_baseline
 from tidepool.client import Client
-from tidepool.draft import Draft
-from tidepool.errors import NotFoundError, TidepoolError
-from tidepool.records import VersionInfo
 from tidepool.version import Version
 
 _REMEDY = (
@@ -29,22 +21,13 @@ _process_token = uuid.uuid4()
 def record_current_versions(client: Client, dataset: str) -> None:
     """Let the saves that this process calls from now on replace the current versions."""
     baseline = get_process_baseline(client, dataset)
-    while versions := baseline.add_listing(client, dataset):
-        try:
-            if content := read_metadata(client, versions[-1]):
-                baseline.add_metadata(content)
-        except NotFoundError:  # Retention has deleted it meanwhile.
-            continue
-        except TidepoolError:  # A damaged checkpoint can still be replaced.
-            pass
-        return
+    while not baseline.add_listing(client, dataset):
+        continue
 
 
-def record_loaded_version(version: Version, metadata_content: bytes) -> None:
+def record_loaded_version(version: Version) -> None:
     """Let the saves that this process calls from now on replace `version`."""
-    baseline = get_process_baseline(version.client, version.dataset)
-    baseline.numbers |= {version.number}
-    baseline.add_metadata(metadata_content)
+    get_process_baseline(version.client, version.dataset).add_version(version)
 
 
 class ConflictCheck:
@@ -61,7 +44,6 @@ class ConflictCheck:
         self._baseline_at_call = dataclasses.replace(self._baseline)
         # A forked child has another prefix, and a checkpoint process receives this one.
         self._save_id_prefix = uuid.uuid5(_process_token, str(os.getpid())).hex
-        self._newest: VersionInfo | None = None  # At the last check.
 
     def create_save_id(self) -> str:
         """Return an id by which later saves recognize this one, even if its commit has no reply."""
@@ -80,28 +62,8 @@ class ConflictCheck:
         known.require_known_manager(self._client, self._dataset, _REMEDY)
         own_ids = self._save_id_prefix, self._baseline.saved_id
         versions = known.require_known_checkpoint(self._client, self._dataset, _REMEDY, own_ids)
-        self._newest = versions[-1] if versions else None
         # Those before a known version become the newest if it is deleted.
         numbers = [info.number for info in versions]
         while numbers and numbers[-1] not in known.numbers:
             numbers.pop()
         self._baseline.numbers |= set(numbers)
-
-    def guard_commit(self, draft: Draft) -> None:
-        """Make the commit of `draft` conflict with a checkpoint published since the last check."""
-        draft.expect_unchanged([METADATA_KEY])
-        if self._has_metadata_key(checked := self._newest):
-            return
-        # A checkpoint of another format would leave that key absent.
-        self.require_known_checkpoint()
-        if self._newest == checked:  # Otherwise the commit of another key would fail the save.
-            draft.expect_unchanged(prefixes=[""])
-
-    def _has_metadata_key(self, info: VersionInfo | None) -> bool:
-        if info is None:
-            return False
-        if info.number == self._baseline.saved_number:
-            return True
-        with contextlib.suppress(TidepoolError), self._client.open(info.path) as version:
-            return METADATA_KEY in version
-        return False  # It is deleted or damaged.

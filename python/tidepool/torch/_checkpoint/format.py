@@ -69,12 +69,12 @@ def _migrate_format_1(metadata: Metadata) -> Metadata:
 def load_metadata(version: Version, prefix: str) -> Metadata:
     """Return the metadata of the checkpoint whose keys start with `prefix`, in any format."""
     if prefix + METADATA_KEY in version:
-        metadata: Metadata = pickle.loads(content := version.read(prefix + METADATA_KEY))
-        record_loaded_version(version, content)
+        metadata: Metadata = pickle.loads(version.read(prefix + METADATA_KEY))
+        record_loaded_version(version)
         return metadata
     if prefix + _FORMAT_1_METADATA_KEY in version:
-        metadata = pickle.loads(content := version.read(prefix + _FORMAT_1_METADATA_KEY))
-        record_loaded_version(version, content)
+        metadata = pickle.loads(version.read(prefix + _FORMAT_1_METADATA_KEY))
+        record_loaded_version(version)
         return _migrate_format_1(metadata)
     if prefix + HEADER_KEY in version:
         raise InvalidArgumentError(

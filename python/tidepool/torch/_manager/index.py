@@ -15,12 +15,12 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from tidepool._checkpoint_baseline import HEADER_KEY as HEADER_KEY
+from tidepool._checkpoint_baseline import INDEX_KEY as INDEX_KEY
 from tidepool.errors import InvalidArgumentError, MalformedDataError
 from tidepool.torch._manager.boxes import Box, Shape, create_whole_box
 
 FORMAT_VERSION = 1
-HEADER_KEY = "checkpoint.json"
-INDEX_KEY = "index.json"
 CONTAINERS_NAME = "<containers>"  # An item that describes the others' dicts, lists and tuples.
 TABLE_DTYPE = np.dtype("<u8")  # A row is the number of an entry, an offset and a length.
 
