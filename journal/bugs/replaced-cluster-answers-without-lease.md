@@ -6,5 +6,5 @@
 - **Cause:** Changes were exempt from the lease, because their acknowledgement follows a read of the source. But the start of a draft returns its base before
   any such read, and so does a refusal. A release looks its pin up by name, which was exempt too.
 - **Fix:** A draft needs the lease to resolve `latest` or a draft name. So does the lookup of a named pin for its release, and `not_found` for a dataset, version, draft or named pin.
-- **Cost:** Once a source outage has outlasted `source_lease`, those calls give `unavailable`. None of them could have completed a change then.
+- **Cost:** Once a source outage has outlasted `source_lease`, those calls give `unavailable`. A draft on `latest` could previously begin then, and commit after the outage.
 - **Test:** `SourceLeaseTest.IsolatedClusterResolvesNoBaseAndDeniesNothingAfterATakeover`.

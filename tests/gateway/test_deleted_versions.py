@@ -1,5 +1,7 @@
 """Status 404 proves that a key is absent, so a deleted version must not give it."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 import zarr
 
@@ -22,6 +24,23 @@ def test_only_an_absent_key_or_an_unpublished_version_gives_404(gateway, cluster
     assert gateway.send_request(method, f"/{dataset}").status == 404
 
 
+def test_first_commit_after_a_recovery_gives_404_until_it_is_visible(start_cluster):
+    cluster = start_cluster(host_count=0)
+    cluster.publish("earlier", {"key": b"content"})
+    cluster.run("recover")
+    cluster.set_source_limits('latency_median = "100ms"')
+    statuses = set()
+    with (
+        run_server("gateway", "--threads", 1, environment=cluster.environment) as gateway,
+        ThreadPoolExecutor() as pool,
+    ):
+        publish = pool.submit(cluster.publish, "new", {"key": b"content"})
+        while not publish.done():
+            statuses.add(gateway.send_request("HEAD", "/new/latest/key").status)
+        publish.result()
+    assert statuses - {200} == {404}
+
+
 def test_zarr_reads_no_fill_value_from_a_deleted_version(cluster, dataset, tmp_path):
     zarr.create_array(tmp_path, shape=(4,), chunks=(2,), dtype="i4")[:2] = 7
     for _ in range(2):
@@ -33,5 +52,5 @@ def test_zarr_reads_no_fill_value_from_a_deleted_version(cluster, dataset, tmp_p
         assert array[:].tolist() == [7, 7, 0, 0]
 
         array.store.path = f"{dataset}/1"  # As if the array had been opened before the deletion.
-        with pytest.raises(OSError, match="Conflict|was deleted"):
+        with pytest.raises(OSError, match=r"Conflict|was deleted"):
             array[:]

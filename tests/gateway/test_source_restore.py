@@ -106,7 +106,8 @@ def test_latest_follows_a_restore_of_every_disk_without_a_recovery(start_cluster
         rest = {"Range": "bytes=1-"}
         assert gateway.send_request("GET", "/tokens/latest/key", rest).status == 412
         assert cluster.publish("tokens", {"key": b"one"}) == 2
-        assert gateway.send_request("GET", "/tokens/latest/key").body == b"one"
+        response = gateway.send_request("GET", "/tokens/latest/key")
+        assert (response.body, response.headers["x-amz-meta-tidepool-version"]) == (b"one", "2")
         # The catalog's versions are equal, but the range may continue the lost one.
         assert gateway.send_request("GET", "/tokens/latest/key", rest).status == 412
 

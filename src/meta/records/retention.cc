@@ -125,8 +125,11 @@ RetentionCounter::RetentionCounter(const DatasetState& state, uint64_t retain_co
 }
 
 bool RetentionCounter::AddVersion(const VersionRecord& version) {
-  // A complete version and its mark are one save.
-  if (!version.is_partial && marked_number_ != 0 && version.number == marked_number_) return true;
+  // A complete version and its mark are one save, also with appends between them.
+  if (marked_number_ != 0 && version.number == marked_number_) {
+    if (!version.is_partial) return true;
+    if (ParseOperation(version.draft) == "append") marked_number_ = version.parent_version;
+  }
   const bool is_retained = CountVersion(version);
   if (is_retained && version.is_whole) marked_number_ = version.parent_version;
   return is_retained;

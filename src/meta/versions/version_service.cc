@@ -129,10 +129,14 @@ Task<Result<wire::VersionListT>> VersionService::ListVersions(wire::DatasetReque
       .highest_number = std::max((*state)->head.last_version, skipped_number),
       .retention_sequence = (*state)->head.retention.sequence,
       .listed_at_ms = ToUnixMilliseconds(context_.runtime.clock().GetWallTime())};
-  for (const VersionRecord& version : (*state)->GetRecords<VersionRecord>()) {
-    // The number of a commit in progress has never been visible.
-    if (version.state == VersionState::kCommitting)
-      list.highest_number = std::min(list.highest_number, version.number - 1);
+  const auto records = (*state)->GetRecords<VersionRecord>();
+  for (const VersionRecord& version : records) {
+    // The number of a commit in progress has never been visible. Before a dataset's first one ends,
+    // no number has.
+    if (version.state == VersionState::kCommitting) {
+      const bool is_first = &version == &*records.begin() && version.number == skipped_number + 1;
+      list.highest_number = is_first ? 0 : std::min(list.highest_number, version.number - 1);
+    }
     if (request.omits_versions || (!request.draft.empty() && version.draft != request.draft))
       continue;
     if (!request.draft.empty()) ++list.draft_version_count;

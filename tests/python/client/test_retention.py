@@ -268,6 +268,19 @@ def test_mark_after_a_checkpoint_protects_its_save(file_system, client, dataset,
     assert (b"3", b"3") in [(item["a"], item["b"]) for item in list_contents()]
 
 
+def test_checkpoint_appends_and_their_mark_count_as_one_save(
+    file_system, client, dataset, list_contents
+):
+    file_system.touch(f"{dataset}/log")
+    client.set_retention(dataset, 2)
+    for step in range(3):
+        save_checkpoint(file_system, dataset, step)
+        with file_system.open(f"{dataset}/log", "ab") as file:
+            file.write(b"line\n")
+        client.mark_complete(dataset)
+    assert {item["last.ckpt"] for item in list_contents()} == {b"1", b"2"}
+
+
 def test_marks_succeed_beside_appends(file_system, client, dataset):
     def append_lines():
         while not is_finished.wait(0.1):
