@@ -5,5 +5,5 @@
 - **Cause.** `ParquetDataset` skipped the collation, whatever its samples were.
 - **Fix.** Parquet datasets, and their mixtures, use the NumPy loader's collation, and then convert its arrays to tensors.
 - **Failed attempt.** PyTorch's collation with a rule for tables. A tester found that it transposed a subclass's lists of rows, and refused data frames.
-- **Cost.** A walk over each batch's lists and dicts.
+- **Cost.** A subclass's tensors and tuples stay in a list, as in the NumPy loader.
 - **Tests.** `test_parquet_samples_are_collated_by_their_type`, `test_parquet_samples_that_are_lists_are_not_transposed`.

@@ -425,3 +425,13 @@ def test_parquet_samples_that_are_lists_are_not_transposed(publish_indexed, conv
     expected = [getattr(table, conversion)() for table in read_all(ParquetDataset(version))[:3]]
     loader = tidepool.torch.DataLoader(ConvertingDataset(version, shuffle=False), 3)
     assert next(iter(loader)) == expected
+
+
+def test_parquet_samples_may_have_arrays_without_a_tensor_type(publish_indexed):
+    version = publish_indexed(formats.create_numbered_objects("parquet"), "parquet")
+
+    class DatedDataset(tidepool.torch.ParquetDataset):
+        def decode_sample(self, _byte_range, _data):
+            return np.array(["2020-01-01"], "datetime64[D]")
+
+    assert next(iter(tidepool.torch.DataLoader(DatedDataset(version), 3))).shape == (3, 1)
