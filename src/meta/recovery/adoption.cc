@@ -1,5 +1,6 @@
 #include "meta/recovery/adoption.h"
 
+#include <algorithm>
 #include <set>
 #include <utility>
 
@@ -15,6 +16,8 @@ namespace {
 // Each epoch has one suffix, except in a cluster whose first release ended attempt ids with random
 // digits. Beyond this count, the empty suffix stands for all.
 constexpr size_t kMaxSuffixCount = 1000;
+// A dataset's audit fails after this many consecutive attempts that verify no further segment.
+constexpr int kMaxStalledAttemptCount = 3;
 
 Task<Result<std::vector<std::string>>> ListInheritedSuffixes(ServiceContext& context) {
   const Ownership ownership(context.epoch(), {});
@@ -35,7 +38,8 @@ Task<Result<std::vector<std::string>>> ListInheritedSuffixes(ServiceContext& con
 }
 
 // A deleted version may be the last readable one.
-Task<Status> CheckVersionsAreReadable(ServiceContext& context, const DatasetState& state) {
+Task<Status> CheckVersionsAreReadable(ServiceContext& context, const DatasetState& state,
+                                      VerifiedBlocks& verified_blocks) {
   std::set<uint64_t> pinned_numbers;
   for (const NamedPinRecord& pin : state.GetRecords<NamedPinRecord>()) {
     if (!pin.IsTombstone()) pinned_numbers.insert(pin.version);
@@ -53,7 +57,7 @@ Task<Status> CheckVersionsAreReadable(ServiceContext& context, const DatasetStat
   Result<UnreadableVersions> unreadable =
       co_await FindUnreadableVersions(context, state.name, used);
   if (unreadable && unreadable->empty())
-    unreadable = co_await FindCorruptVersion(context, state.name, used, deleted);
+    unreadable = co_await FindCorruptVersion(context, state.name, used, deleted, verified_blocks);
   if (!unreadable || unreadable->empty()) co_return DiscardValue(unreadable);
   const auto& [number, cause] = *unreadable->begin();
   std::string rescue;
@@ -70,12 +74,39 @@ Task<Status> CheckVersionsAreReadable(ServiceContext& context, const DatasetStat
       state.name, number, rescue, cause);
 }
 
+bool HasCollectedVersion(const DatasetState& earlier_state, const DatasetState& state) {
+  return std::ranges::any_of(
+      earlier_state.GetRecords<VersionRecord>(), [&](const VersionRecord& earlier) {
+        const VersionRecord* version = state.FindVersion(earlier.number);
+        return earlier.state < VersionState::kCollecting &&
+               (version == nullptr || version->state >= VersionState::kCollecting);
+      });
+}
+
+// A running job's versions can be collected during the audit. It then continues with their
+// successors, which may reference the same inherited data.
+Task<Status> AuditDataset(ServiceContext& context, std::string dataset) {
+  VerifiedBlocks verified_blocks;
+  DatasetStatePtr audited_state;
+  Status status;
+  for (int stalled_count = 0; stalled_count < kMaxStalledAttemptCount;) {
+    const Result<DatasetStatePtr> state = co_await context.datasets.ReadState(dataset);
+    if (!state) co_return DiscardValue(state);
+    if (audited_state && !HasCollectedVersion(*audited_state, **state)) break;
+    audited_state = *state;
+    const size_t segment_count = verified_blocks.size();
+    status = co_await CheckVersionsAreReadable(context, *audited_state, verified_blocks);
+    if (status) break;
+    stalled_count = verified_blocks.size() > segment_count ? 0 : stalled_count + 1;
+  }
+  co_return status;
+}
+
 Task<Status> CheckCatalogMatchesSource(ServiceContext& context) {
   const auto states = co_await context.datasets.ReadAllStates();
   if (!states) co_return DiscardValue(states);
   for (const DatasetStatePtr& state : *states) {
-    if (Status status = co_await CheckVersionsAreReadable(context, *state); !status)
-      co_return status;
+    if (Status status = co_await AuditDataset(context, state->name); !status) co_return status;
   }
   const auto unmerged = co_await FindUnmergedRecord(context.source, context.epoch());
   if (!unmerged) co_return DiscardValue(unmerged);

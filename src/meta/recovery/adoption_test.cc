@@ -44,6 +44,67 @@ TEST(AdoptionTest, FailedReadIsNoEvidenceOfDamage) {
   cluster.Adopt(client);
 }
 
+// Its job replaces every version of kDataset several times during the reads of an adoption.
+class AdoptionWithRunningJobTest : public ClusterTest {
+ protected:
+  static constexpr size_t kPackCount = 600;  // Each read is two steps.
+  static constexpr size_t kStepsPerVersion = 400;
+  static constexpr size_t kMaxReplacementCount = 10;
+
+  // Publishes a small version, and then one with kPackCount packs and many manifest pages.
+  void PublishTwoVersions(const std::string& dataset) {
+    for (const size_t pack_count : {size_t{1}, kPackCount}) {
+      const DraftInfo draft = Require(second.BeginDraft({.dataset = dataset}));
+      std::vector<std::string> writers;
+      for (size_t index = 0; index < pack_count; ++index) {
+        const std::string& writer = writers.emplace_back(std::to_string(index));
+        Require(second.FinishWriter(dataset, draft.attempt, writer,
+                                    WriteFragment(draft, writer + std::string(900, 'x'), 1)));
+      }
+      Require(second.Commit(dataset, draft.attempt, writers));
+    }
+  }
+
+  void ReplaceVersions(bool uses_base) {
+    const std::vector<uint64_t> numbers = ListVersionNumbers();
+    Publish(std::format("after-{}", numbers.back()),
+            uses_base ? std::optional(numbers.back()) : std::nullopt);
+    for (const uint64_t number : numbers) Delete(number);
+    CollectWithoutAdoption();
+  }
+
+  void ExpectAdoptionToFinish(bool uses_base) {
+    Require(second.Recover());
+    ReplaceVersions(uses_base);
+    simulator.RunFor(10s);
+    const std::string epoch_id = Require(first.GetClusterStatus()).epoch_id;
+    Breakpoint& breakpoint = metas[0].breakpoint;
+    const auto result = Start(first.AdoptInheritedData(epoch_id));
+    size_t replacement_count = 0;
+    for (; replacement_count < kMaxReplacementCount; ++replacement_count) {
+      breakpoint.Arm(kStepsPerVersion);
+      while (!breakpoint.is_hit() && !result->has_value()) simulator.RunFor(1ms);
+      if (result->has_value()) break;
+      ReplaceVersions(uses_base);
+      breakpoint.Resume();
+    }
+    EXPECT_THAT(Await(result), IsOk());
+    EXPECT_GE(replacement_count, 2);
+    EXPECT_LT(replacement_count, kMaxReplacementCount);
+  }
+};
+
+TEST_F(AdoptionWithRunningJobTest, FinishesAfterTheLongAuditOfAnotherDataset) {
+  PublishTwoVersions("archive");
+  Publish("a");
+  ExpectAdoptionToFinish(/*uses_base=*/false);
+}
+
+TEST_F(AdoptionWithRunningJobTest, FinishesTheLongAuditOfTheInheritedBase) {
+  PublishTwoVersions(kDataset);
+  ExpectAdoptionToFinish(/*uses_base=*/true);
+}
+
 // See journal/bugs/adoption-overlaps-takeover.md.
 TEST(AdoptionTest, RefusalNamesATakeoverAtAnyStep) {
   size_t refusal_count = 0;

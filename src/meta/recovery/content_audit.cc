@@ -1,6 +1,5 @@
 #include "meta/recovery/content_audit.h"
 
-#include <bitset>
 #include <ranges>
 #include <unordered_map>
 #include <utility>
@@ -21,12 +20,11 @@ constexpr size_t kChunkConcurrency = 4;
 // About 150 MB, for 16 TiB of full segments. Beyond that, a block may be read again.
 constexpr size_t kMaxRememberedSegmentCount = size_t{1} << 18;
 
-using SegmentBlocks = std::bitset<kMaxSegmentSize / kBlockSize>;
-
 // Reads the blocks that extents reference, and compares them with their checksums. Not thread-safe.
 class BlockVerifier {
  public:
-  explicit BlockVerifier(ServiceContext& context) : context_(context) {}
+  BlockVerifier(ServiceContext& context, VerifiedBlocks& verified_blocks)
+      : context_(context), verified_blocks_(verified_blocks) {}
 
   // Fails if it completes a batch that has a damaged block.
   Task<Status> AddExtent(Extent extent) {
@@ -36,15 +34,13 @@ class BlockVerifier {
         IsOwnAttempt(context_.epoch(), GetBlobAttempt(segment.blob.key)))
       co_return {};
     const Hash128 id = segment.GetId();
-    SegmentBlocks& added = added_blocks_[id];
+    const auto verified = verified_blocks_.find(id);
     const uint64_t end = CountBlocks(extent.segment_offset + extent.length);
     for (uint64_t block = extent.segment_offset / kBlockSize; block < end; ++block) {
-      if (added[block]) continue;
-      added.set(block);
+      if (verified != verified_blocks_.end() && verified->second[block]) continue;
       if (!batch_.contains(id)) batch_.emplace(id, PendingSegment{segment});
       batch_.at(id).blocks.set(block);
     }
-    if (added_blocks_.size() == kMaxRememberedSegmentCount) added_blocks_.clear();
     if (batch_.size() < kSegmentBatchSize) co_return {};
     co_return co_await VerifyBatch();
   }
@@ -54,9 +50,14 @@ class BlockVerifier {
     std::vector<const PendingSegment*> segments;
     segments.reserve(batch.size());
     for (const PendingSegment& pending : batch | std::views::values) segments.push_back(&pending);
-    co_return co_await ForEachConcurrently(segments.size(), kSegmentConcurrency, [&](size_t index) {
-      return VerifySegment(segments[index]->segment, segments[index]->blocks);
-    });
+    const Status status =
+        co_await ForEachConcurrently(segments.size(), kSegmentConcurrency, [&](size_t index) {
+          return VerifySegment(segments[index]->segment, segments[index]->blocks);
+        });
+    if (!status) co_return status;
+    if (verified_blocks_.size() >= kMaxRememberedSegmentCount) verified_blocks_.clear();
+    for (const auto& [id, pending] : batch) verified_blocks_[id] |= pending.blocks;
+    co_return {};
   }
 
  private:
@@ -111,7 +112,7 @@ class BlockVerifier {
   }
 
   ServiceContext& context_;
-  std::unordered_map<Hash128, SegmentBlocks> added_blocks_;  // By Segment::GetId().
+  VerifiedBlocks& verified_blocks_;
   std::unordered_map<Hash128, PendingSegment> batch_;
 };
 
@@ -139,8 +140,9 @@ Task<Status> WaitForSourceOutage(ServiceContext& context) {
 
 Task<Result<UnreadableVersions>> FindCorruptVersion(ServiceContext& context, std::string dataset,
                                                     std::span<const VersionRecord* const> used,
-                                                    std::span<const VersionRecord* const> deleted) {
-  BlockVerifier verifier(context);
+                                                    std::span<const VersionRecord* const> deleted,
+                                                    VerifiedBlocks& verified_blocks) {
+  BlockVerifier verifier(context, verified_blocks);
   // The newest are first, because a collection may free this epoch's versions during a long audit.
   for (size_t index = used.size(); index-- > 0;) {
     const uint64_t number = used[index]->number;
