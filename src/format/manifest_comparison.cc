@@ -72,7 +72,7 @@ class ManifestComparison {
       if (!other && !IsDamage(other.error())) co_return DiscardValue(other);
       if (other && other->length == extent->length &&
           other->segment_offset == extent->segment_offset &&
-          other->segment->GetId() == extent->segment->GetId())
+          GetSegmentStorageId(*other->segment) == GetSegmentStorageId(*extent->segment))
         co_return {};
     }
     co_return co_await visit(*extent);
@@ -101,6 +101,14 @@ class ManifestComparison {
 };
 
 }  // namespace
+
+Hash128 GetSegmentStorageId(const Segment& segment) {
+  const Hash128 id = segment.GetId();
+  const std::optional<PageReference>& table = segment.checksum_table;
+  if (!table) return id;
+  return ComputeHash128(std::as_bytes(std::span(&id, 1)),
+                        ComputeHash64(AsBytes(table->blob), table->offset));
+}
 
 Task<Status> VisitUnsharedExtents(PageLoader loader, ManifestRoot root, ManifestRoot other_root,
                                   ExtentVisitor visit) {

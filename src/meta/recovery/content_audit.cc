@@ -20,6 +20,8 @@ constexpr size_t kChunkConcurrency = 4;
 // About 150 MB, for 16 TiB of full segments. Beyond that, a block may be read again.
 constexpr size_t kMaxRememberedSegmentCount = size_t{1} << 18;
 
+bool IsImported(const Segment& segment) { return !segment.blob.store.empty(); }
+
 // Reads the blocks that extents reference, and compares them with their checksums. Not thread-safe.
 class BlockVerifier {
  public:
@@ -29,11 +31,12 @@ class BlockVerifier {
   // Fails if it completes a batch that has a damaged block.
   Task<Status> AddExtent(Extent extent) {
     const Segment& segment = *extent.segment;
-    // A restore has changed neither imported objects nor the blobs of this epoch.
-    if (!segment.blob.store.empty() ||
-        IsOwnAttempt(context_.epoch(), GetBlobAttempt(segment.blob.key)))
-      co_return {};
-    const Hash128 id = segment.GetId();
+    // A restore has changed neither imported objects nor the blobs of this epoch, but the checksum
+    // table of an imported object is in a blob.
+    if (IsImported(segment) && !segment.checksum_table) co_return {};
+    const std::string& blob = IsImported(segment) ? segment.checksum_table->blob : segment.blob.key;
+    if (IsOwnAttempt(context_.epoch(), GetBlobAttempt(blob))) co_return {};
+    const Hash128 id = GetSegmentStorageId(segment);
     const auto verified = verified_blocks_.find(id);
     const uint64_t end = CountBlocks(extent.segment_offset + extent.length);
     for (uint64_t block = extent.segment_offset / kBlockSize; block < end; ++block) {
@@ -73,7 +76,7 @@ class BlockVerifier {
           co_await ReadVerifiedBytes({.key = reference->blob}, reference->offset, reference->length,
                                      std::bind_front(&PageReference::VerifyBytes, *reference));
     }
-    if (!table) co_return DiscardValue(table);
+    if (!table || IsImported(segment)) co_return DiscardValue(table);
     // Each run of blocks within a chunk, with the position of that chunk.
     std::vector<std::pair<uint32_t, BlockRange>> runs;
     for (uint32_t block = 0; block < CountBlocks(segment.length); ++block) {

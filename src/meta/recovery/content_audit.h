@@ -12,7 +12,7 @@
 namespace tidepool {
 
 using SegmentBlocks = std::bitset<kMaxSegmentSize / kBlockSize>;
-using VerifiedBlocks = std::unordered_map<Hash128, SegmentBlocks>;  // By segment.
+using VerifiedBlocks = std::unordered_map<Hash128, SegmentBlocks>;  // By GetSegmentStorageId().
 
 // Verifies the inherited data of the versions `used`, and returns the first damaged one, with the
 // errors of FindUnreadableVersions. It omits the data that all of `used` and `deleted` share,

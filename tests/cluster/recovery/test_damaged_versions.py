@@ -90,6 +90,37 @@ def test_adoption_is_refused_while_a_blob_has_wrong_bytes(cluster, source, objec
     cluster.run(*ADOPTING_GC)
 
 
+@pytest.mark.parametrize("is_imported_twice", [False, True])
+def test_adoption_is_refused_while_the_checksum_table_of_an_import_has_wrong_bytes(
+    start_cluster, source, tmp_path, is_imported_twice
+):
+    originals = write_tree(tmp_path / "originals", {"weights": os.urandom(20 * MIB)})
+    cluster = start_cluster(
+        "--source",
+        source,
+        f"--import-root={originals}",
+        WITHOUT_BACKGROUND_COLLECTION,
+        host_count=0,
+    )
+    import_command = ("import", "model", originals, "--allow-unversioned")
+    if is_imported_twice:
+        cluster.run(*import_command)
+    else:
+        publish_objects(cluster, {"weights": b"1"})
+    earlier_paths = set(source.glob("datasets/**/*"))
+    cluster.run(*import_command)
+    cluster.run("retention", "model", "--keep", "1")
+    (table_path,) = filter(os.path.isfile, set(source.glob("datasets/**/*")) - earlier_paths)
+    invert_byte(table_path, 0)
+    cluster.run("recover")
+
+    assert "model@2 is unreadable" in cluster.run(*ADOPTING_GC, exit_code=5).stderr
+
+    invert_byte(table_path, 0)
+    assert cluster.run_json(*ADOPTING_GC)["version_count"] == 1
+    cluster.run("verify", "model")
+
+
 def test_adoption_ignores_damage_that_no_other_version_could_replace(cluster, source):
     publish_objects(cluster, {"shared": os.urandom(100_000)})
     publish_objects(cluster, {key: os.urandom(100_000) for key in "ab"}, base="latest")
