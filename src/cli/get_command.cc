@@ -126,9 +126,15 @@ Status RunGet(const VersionContext& context, const fs::path& output) {
   if (!totals) return AddContext(totals.error(), "the download stopped, and is incomplete");
   if (!resolved && totals->total_object_count == 0) return DiscardValue(resolved);
   writer.RecordDamage(manifest_damage);
-  return writer.CheckNothingIsOmitted().transform([&] {
-    PrintSummary(context, "Downloaded", *totals, " to " + output.string(), {{"output", output}});
-  });
+  if (Status status = writer.CheckNothingIsOmitted(); !status) return status;
+  if (!resolved) {
+    return AddContext(
+        resolved.error(),
+        std::format("downloaded the objects below {:?}, but cannot look up the key {:?}",
+                    selection.prefix(), context.key));
+  }
+  PrintSummary(context, "Downloaded", *totals, " to " + output.string(), {{"output", output}});
+  return {};
 }
 
 }  // namespace

@@ -69,6 +69,21 @@ def test_get_continues_after_a_damaged_manifest_page(cluster, source, tmp_path, 
     assert len(read_tree(tmp_path / "output")) == len(objects) - damaged_count
 
 
+def test_get_fails_if_only_the_manifest_page_of_the_key_itself_is_damaged(
+    cluster, source, tmp_path
+):
+    objects = {f"data.{index:04}{os.urandom(100).hex()}": b"1" for index in range(1000)}
+    publish_objects(cluster, objects | {"data": b"2", "data/index": b"3"})
+    blob_paths = [path for path in source.glob("datasets/**/*") if path.is_file()]
+    invert_byte(max(blob_paths, key=os.path.getsize), 100)  # In the first leaf.
+
+    result = cluster.run("get", "model/data", tmp_path / "output", exit_code=6)
+
+    assert 'cannot look up the key "data"' in result.stderr
+    assert read_tree(tmp_path / "output") == {"index": b"3"}
+    cluster.run("get", "model/data/", tmp_path / "output")
+
+
 @pytest.mark.parametrize("object_size", [100_000, 70 * MIB], ids=["packed", "two segments"])
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_adoption_is_refused_while_a_blob_has_wrong_bytes(cluster, source, object_size, is_deleted):
