@@ -109,6 +109,11 @@ Result<wire::PinListT> FindOrCreatePin(DatasetTransaction& transaction,
                            .version = (*version)->number,
                            .owner = request.owner,
                            .created_at_ms = transaction.now_ms()};
+  if (!(*version)->IsVisible()) {
+    VersionRecord changed = **version;
+    ++changed.late_pin_count;
+    transaction.PutRecord(changed);
+  }
   transaction.PutRecord(pin);
   return wire::PinListT{.pins = {EncodeNamedPin(transaction.state(), pin)}};
 }
@@ -143,7 +148,7 @@ Task<Result<wire::PinListT>> NamedPinService::CreatePin(wire::NamedPinRequestT r
     co_return std::unexpected(valid.error());
   if (request.owner.empty() || !peer.roles.Contains(Role::kNode)) request.owner = peer.name;
   Result<wire::PinListT> reply = co_await context_.datasets.UpdateRecords(
-      request.dataset, 1, [&](DatasetTransaction& transaction) {
+      request.dataset, 2, [&](DatasetTransaction& transaction) {
         return FindOrCreatePin(transaction, request, context_);
       });
   const bool reveals_pin =

@@ -163,6 +163,10 @@ std::vector<RecordPath> CatalogComparison::ListMissingRecords() const {
 std::optional<RecordPath> CatalogComparison::FindMissingPin(const DatasetState& state) const {
   for (const NamedPinRecord& pin : state.GetRecords<NamedPinRecord>()) {
     if (!is_same_epoch || pin.state != NamedPinState::kActive) continue;
+    // Only an inherited version can get a named pin after its deletion.
+    const VersionRecord* version = state.FindVersion(pin.version);
+    if (version != nullptr && IsInherited(epoch, *version) && version->late_pin_count != 0)
+      continue;
     const VersionRecord deletion{.number = pin.version, .state = VersionState::kDeleted};
     RecordPath path = GetRecordPath(state.name, pin);
     if (!has_record(path) && has_record(GetRecordPath(state.name, deletion))) return path;

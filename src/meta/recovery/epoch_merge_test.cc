@@ -421,6 +421,34 @@ TEST_F(EpochMergeTest, DeletionWithoutItsPinIsNoEarlierStateOfTheSource) {
   EXPECT_THAT(ListNamedPins(), ElementsAre(Pair(StartsWith("recovered-"), 1)));
 }
 
+TEST_F(EpochMergeTest, BackupMayPrecedeThePinOfADeletedVersion) {
+  Require(second.Recover());
+  Delete(1);
+  simulator.RunFor(10s);
+  const SimInode::Entries backup = CopyEntries(GetDisk());
+  Require(second.PinDeletedVersion(kDataset, 1, "rescue"));
+  simulator.RunFor(10s);
+  GetDisk() = backup;
+
+  EXPECT_THAT(Run(second.Recover()), IsOk());
+}
+
+TEST_F(EpochMergeTest, DeletionOfAnInheritedVersionWithoutItsEarlierPinIsRefused) {
+  Require(second.Recover());
+  simulator.RunFor(10s);
+  const SimInode::Entries backup = CopyEntries(GetDisk());
+  Require(second.CreatePin(kDataset, 1, "run"));
+  Delete(1);
+  Objects versions = ReadObjects();
+  std::erase_if(versions, [](const auto& object) { return !object.first.contains("/versions/"); });
+  GetDisk() = backup;
+  WriteObjects(versions);
+
+  const Result<RecoveryReport> refused = Run(second.Recover());
+  ASSERT_THAT(refused, FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(refused.error().message, HasSubstr("/pins/"));
+}
+
 TEST_F(EpochMergeTest, LatePinStopsTheAdoption) {
   const Objects late = WithholdChange([&] { Require(second.CreatePin(kDataset, 1, "run")); });
   ASSERT_THAT(StartAndRecover(/*accepts_loss=*/false), IsOk());
