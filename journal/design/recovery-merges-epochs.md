@@ -65,7 +65,7 @@ The backfill of the index also lists, verifies the epoch and only then writes. O
 | A lost commit or pin | It is omitted. The dataset's deleted versions that are not collected are pinned: for a pin all, and for a commit those with a lower number |
 | A lost deletion, release or newest retention setting | The version or pin exists again, unless the version is collected. For a deletion or a setting, the retention becomes `--keep all` |
 
-A record is lost if the source lacks it, and the index or the replaced catalog names it. A returning pin whose name is taken becomes `recovered-ID`. A change that `recover` has interrupted can write its record late, without an index entry, which equals a record from an unfinished restore. If you have restored
+A record is lost if the source lacks it, and the index or the replaced catalog names it. So is a commit, if a retention has deleted the last version that has a record. A returning pin whose name is taken becomes `recovered-ID`. A change that `recover` has interrupted can write its record late, without an index entry, which equals a record from an unfinished restore. If you have restored
 nothing, you may delete that object instead of merging it. `gc --adopt` offers this only for such a record.
 
 ## What `recover` refuses

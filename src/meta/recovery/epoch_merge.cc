@@ -16,6 +16,8 @@ constexpr int kCollectionStage = std::to_underlying(VersionState::kCollecting);
 // Earlier releases stored a collected version without an attempt for the number of a lost one.
 bool IsPlaceholder(const VersionRecord& version) { return version.attempt.empty(); }
 
+std::string FormatRecoveredPinName(const std::string& id) { return "recovered-" + id; }
+
 AddedRecord DescribeAddedRecord(const EpochDirectory& directory, const RecordPath& path) {
   return {path.Format(directory.epoch), directory.entries.Contains(path)};
 }
@@ -87,7 +89,7 @@ class MergeState {
     for (const RecordPath& path : lost_records_.ListPaths()) {
       if (!merged_.Contains(path) || IsResetRetention(path)) ReplaceLostRecord(path);
     }
-    std::map<std::string, uint64_t> hold_limits;  // By dataset.
+    std::map<std::string, uint64_t> hold_limits = FindUnindexedLostCommits();  // By dataset.
     for (const RecordPath& path : lost_records_.ListPaths()) {
       if (!HasId(path))
         hold_limits[path.dataset] = std::max(hold_limits[path.dataset], GetHoldLimit(path));
@@ -216,6 +218,27 @@ class MergeState {
     }
   }
 
+  // The retention deletes a version only after a later commit. Returns the lowest possible number
+  // of that commit for each dataset that lacks its record, unless a recovery has pinned the
+  // version.
+  [[nodiscard]] std::map<std::string, uint64_t> FindUnindexedLostCommits() const {
+    std::map<std::string, const VersionRecord*> last_versions;
+    for (const auto& [id, record] : merged_.records) {
+      if (const auto* version = std::get_if<VersionRecord>(&record))
+        last_versions[id.front()] = version;
+    }
+    std::map<std::string, uint64_t> numbers;
+    for (const auto& [dataset, version] : last_versions) {
+      const auto is_hold = [&](const NamedPinRecord& pin) {
+        return pin.version == version->number && pin.name == FormatRecoveredPinName(pin.id);
+      };
+      if (version->state == VersionState::kDeleted && version->delete_request_id.empty() &&
+          std::ranges::none_of(ListRecords<NamedPinRecord>(dataset), is_hold))
+        numbers[dataset] = version->number + 1;
+    }
+    return numbers;
+  }
+
   // The ranges of two histories are in random order, and `latest` must be the last commit.
   void HoldSupersededVersions(const std::string& dataset) {
     int64_t last_published_at_ms = 0;
@@ -252,7 +275,7 @@ class MergeState {
     const std::string id = std::format("{:016}{:016}", epoch_number_, version.number);
     PutRecord(dataset, NamedPinRecord{.id = id,
                                       .state = NamedPinState::kActive,
-                                      .name = "recovered-" + id,
+                                      .name = FormatRecoveredPinName(id),
                                       .version = version.number,
                                       .created_at_ms = version.published_at_ms});
   }
@@ -267,7 +290,7 @@ class MergeState {
     if (version != nullptr && version->state >= VersionState::kCollecting) {
       pin.state = NamedPinState::kReleased;
     } else if (std::ranges::any_of(ListRecords<NamedPinRecord>(restored.dataset), has_same_name)) {
-      pin.name = "recovered-" + pin.id;
+      pin.name = FormatRecoveredPinName(pin.id);
     }
     if (restored.origin && !pin.IsTombstone()) ReportAddedRecord(*restored.origin);
     PutRecord(restored.dataset, pin);

@@ -383,6 +383,28 @@ TEST_F(EpochMergeTest, LostCommitKeepsTheVersionsThatItHasReplaced) {
     EXPECT_EQ(ReadDraftOfPin(name), version == 1 ? "a" : "b");
 }
 
+TEST_F(EpochMergeTest, ExpiryOfTheLastVersionProvesALostCommit) {
+  Require(second.SetRetention(kDataset, 1));
+  const std::string id = FormatSequenceNumber(Publish("c"));
+  LoseCatalog();
+  DeleteObjects({"/versions/" + id, "+versions+" + id});
+  MergeEpochs();
+  Require(second.Recover());  // It adds no further pin.
+  Collect();
+  ASSERT_THAT(ListNamedPins(), UnorderedElementsAre(Pair(StartsWith("recovered-"), 1),
+                                                    Pair(StartsWith("recovered-"), 2)));
+  for (const auto& [name, number] : ListNamedPins())
+    EXPECT_EQ(ReadDraftOfPin(name), number == 1 ? "a" : "b");
+}
+
+TEST_F(EpochMergeTest, DeletionOfTheLastVersionIsNoEvidenceOfALostCommit) {
+  Require(second.SetRetention(kDataset, 1));
+  Delete(2);
+  LoseCatalog();
+  MergeEpochs();
+  EXPECT_THAT(ListNamedPins(), IsEmpty());
+}
+
 TEST_F(EpochMergeTest, CatalogNamesTheLostRecordsThatTheIndexLacks) {
   Require(second.CreatePin(kDataset, 1, "run"));
   Delete(1);
