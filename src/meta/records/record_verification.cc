@@ -162,14 +162,22 @@ std::vector<RecordPath> CatalogComparison::ListMissingRecords() const {
 
 std::optional<RecordPath> CatalogComparison::FindMissingPin(const DatasetState& state) const {
   for (const NamedPinRecord& pin : state.GetRecords<NamedPinRecord>()) {
-    if (!is_same_epoch || pin.state != NamedPinState::kActive) continue;
-    // Only an inherited version can get a named pin after its deletion.
-    const VersionRecord* version = state.FindVersion(pin.version);
-    if (version != nullptr && IsInherited(epoch, *version) && version->late_pin_count != 0)
-      continue;
+    if (pin.state != NamedPinState::kActive) continue;
     const VersionRecord deletion{.number = pin.version, .state = VersionState::kDeleted};
     RecordPath path = GetRecordPath(state.name, pin);
-    if (!has_record(path) && has_record(GetRecordPath(state.name, deletion))) return path;
+    if (has_record(path) || !has_record(GetRecordPath(state.name, deletion))) continue;
+    // Only an inherited version can get a named pin after its deletion.
+    const VersionRecord* version = state.FindVersion(pin.version);
+    const bool may_follow_deletion =
+        !is_same_epoch ||
+        (version != nullptr && IsInherited(epoch, *version) && version->late_pin_count != 0);
+    const auto is_later_commit = [&](const VersionRecord& other) {
+      const VersionRecord commit{.number = other.number, .state = VersionState::kLive};
+      return other.published_at_ms > pin.created_at_ms &&
+             has_record(GetRecordPath(state.name, commit));
+    };
+    if (!may_follow_deletion || state.FindLastRecord<VersionRecord>(is_later_commit) != nullptr)
+      return path;
   }
   return std::nullopt;
 }

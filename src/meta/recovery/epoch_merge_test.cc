@@ -471,6 +471,30 @@ TEST_F(EpochMergeTest, DeletionOfAnInheritedVersionWithoutItsEarlierPinIsRefused
   EXPECT_THAT(refused.error().message, HasSubstr("/pins/"));
 }
 
+TEST_F(EpochMergeTest, CatalogOfALaterEpochRevealsALostPin) {
+  Require(second.CreatePin(kDataset, 1, "run"));
+  Require(second.SetRetention(kDataset, 2));
+  simulator.RunFor(10s);
+  Publish("c");
+  simulator.RunFor(10s);
+  Objects backup = ReadObjects();
+  std::erase_if(backup, [](const auto& object) {
+    return object.first.contains("/pins/") || object.first.contains("+pins+");
+  });
+  Require(second.Recover());
+  EXPECT_EQ(ReadDraftOfPin("run"), "a");
+  simulator.RunFor(10s);
+  source->SetIdentity({});
+  for (const std::string& key : ReadObjects() | std::views::keys) Require(source->Delete(key));
+  WriteObjects(backup);
+
+  const Result<RecoveryReport> refused = Run(second.Recover());
+  ASSERT_THAT(refused, FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(refused.error().message, HasSubstr("/pins/"));
+  Require(second.Recover(/*accepts_loss=*/true));
+  EXPECT_THAT(ListNamedPins(), ElementsAre(Pair(StartsWith("recovered-"), 1)));
+}
+
 TEST_F(EpochMergeTest, LatePinStopsTheAdoption) {
   const Objects late = WithholdChange([&] { Require(second.CreatePin(kDataset, 1, "run")); });
   ASSERT_THAT(StartAndRecover(/*accepts_loss=*/false), IsOk());
