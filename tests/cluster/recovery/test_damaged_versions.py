@@ -165,3 +165,15 @@ def test_publish_repairs_a_truncated_pack(cluster, source, tmp_path, is_recovere
     cluster.run("retention", "model", "--keep", "1")
     assert cluster.run_json(*ADOPTING_GC)["version_count"] == 1
     assert cluster.download("model", tmp_path / "output") == objects
+
+
+@pytest.mark.xfail(strict=True, reason="the audit requires every part of a referenced pack")
+def test_publish_repairs_a_pack_that_has_lost_a_part(cluster, source, tmp_path):
+    objects = {f"sample-{index:03}": os.urandom(100_000) for index in range(300)}
+    write_tree(tmp_path / "input", objects)
+    cluster.run("publish", "model", tmp_path / "input")
+    locate_last_byte(cluster, source, "model/sample-299")[0].unlink()
+
+    cluster.run("publish", "model", tmp_path / "input", "--base", "latest")
+
+    assert cluster.download("model", tmp_path / "output") == objects
