@@ -383,6 +383,28 @@ TEST_F(EpochMergeTest, LostCommitKeepsTheVersionsThatItHasReplaced) {
     EXPECT_EQ(ReadDraftOfPin(name), version == 1 ? "a" : "b");
 }
 
+TEST_F(EpochMergeTest, ExpiryOfTheLastVersionProvesALostCommit) {
+  Require(second.SetRetention(kDataset, 1));
+  const std::string id = FormatSequenceNumber(Publish("c"));
+  LoseCatalog();
+  DeleteObjects({"/versions/" + id, "+versions+" + id});
+  MergeEpochs();
+  Require(second.Recover());  // It adds no further pin.
+  Collect();
+  ASSERT_THAT(ListNamedPins(), UnorderedElementsAre(Pair(StartsWith("recovered-"), 1),
+                                                    Pair(StartsWith("recovered-"), 2)));
+  for (const auto& [name, number] : ListNamedPins())
+    EXPECT_EQ(ReadDraftOfPin(name), number == 1 ? "a" : "b");
+}
+
+TEST_F(EpochMergeTest, DeletionOfTheLastVersionIsNoEvidenceOfALostCommit) {
+  Require(second.SetRetention(kDataset, 1));
+  Delete(2);
+  LoseCatalog();
+  MergeEpochs();
+  EXPECT_THAT(ListNamedPins(), IsEmpty());
+}
+
 TEST_F(EpochMergeTest, CatalogNamesTheLostRecordsThatTheIndexLacks) {
   Require(second.CreatePin(kDataset, 1, "run"));
   Delete(1);
@@ -413,6 +435,58 @@ TEST_F(EpochMergeTest, DeletionWithoutItsPinIsNoEarlierStateOfTheSource) {
   std::erase_if(versions, [](const auto& object) { return !object.first.contains("/versions/"); });
   GetDisk() = backup;
   WriteObjects(versions);
+
+  const Result<RecoveryReport> refused = Run(second.Recover());
+  ASSERT_THAT(refused, FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(refused.error().message, HasSubstr("/pins/"));
+  Require(second.Recover(/*accepts_loss=*/true));
+  EXPECT_THAT(ListNamedPins(), ElementsAre(Pair(StartsWith("recovered-"), 1)));
+}
+
+TEST_F(EpochMergeTest, BackupMayPrecedeThePinOfADeletedVersion) {
+  Require(second.Recover());
+  Delete(1);
+  simulator.RunFor(10s);
+  const SimInode::Entries backup = CopyEntries(GetDisk());
+  Require(second.PinDeletedVersion(kDataset, 1, "rescue"));
+  simulator.RunFor(10s);
+  GetDisk() = backup;
+
+  EXPECT_THAT(Run(second.Recover()), IsOk());
+}
+
+TEST_F(EpochMergeTest, DeletionOfAnInheritedVersionWithoutItsEarlierPinIsRefused) {
+  Require(second.Recover());
+  simulator.RunFor(10s);
+  const SimInode::Entries backup = CopyEntries(GetDisk());
+  Require(second.CreatePin(kDataset, 1, "run"));
+  Delete(1);
+  Objects versions = ReadObjects();
+  std::erase_if(versions, [](const auto& object) { return !object.first.contains("/versions/"); });
+  GetDisk() = backup;
+  WriteObjects(versions);
+
+  const Result<RecoveryReport> refused = Run(second.Recover());
+  ASSERT_THAT(refused, FailsWith(ErrorCode::kConflict));
+  EXPECT_THAT(refused.error().message, HasSubstr("/pins/"));
+}
+
+TEST_F(EpochMergeTest, CatalogOfALaterEpochRevealsALostPin) {
+  Require(second.CreatePin(kDataset, 1, "run"));
+  Require(second.SetRetention(kDataset, 2));
+  simulator.RunFor(10s);
+  Publish("c");
+  simulator.RunFor(10s);
+  Objects backup = ReadObjects();
+  std::erase_if(backup, [](const auto& object) {
+    return object.first.contains("/pins/") || object.first.contains("+pins+");
+  });
+  Require(second.Recover());
+  EXPECT_EQ(ReadDraftOfPin("run"), "a");
+  simulator.RunFor(10s);
+  source->SetIdentity({});
+  for (const std::string& key : ReadObjects() | std::views::keys) Require(source->Delete(key));
+  WriteObjects(backup);
 
   const Result<RecoveryReport> refused = Run(second.Recover());
   ASSERT_THAT(refused, FailsWith(ErrorCode::kConflict));

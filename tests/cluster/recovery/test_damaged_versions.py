@@ -69,6 +69,21 @@ def test_get_continues_after_a_damaged_manifest_page(cluster, source, tmp_path, 
     assert len(read_tree(tmp_path / "output")) == len(objects) - damaged_count
 
 
+def test_get_fails_if_only_the_manifest_page_of_the_key_itself_is_damaged(
+    cluster, source, tmp_path
+):
+    objects = {f"data.{index:04}{os.urandom(100).hex()}": b"1" for index in range(1000)}
+    publish_objects(cluster, objects | {"data": b"2", "data/index": b"3"})
+    blob_paths = [path for path in source.glob("datasets/**/*") if path.is_file()]
+    invert_byte(max(blob_paths, key=os.path.getsize), 100)  # In the first leaf.
+
+    result = cluster.run("get", "model/data", tmp_path / "output", exit_code=6)
+
+    assert 'cannot look up the key "data"' in result.stderr
+    assert read_tree(tmp_path / "output") == {"index": b"3"}
+    cluster.run("get", "model/data/", tmp_path / "output")
+
+
 @pytest.mark.parametrize("object_size", [100_000, 70 * MIB], ids=["packed", "two segments"])
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_adoption_is_refused_while_a_blob_has_wrong_bytes(cluster, source, object_size, is_deleted):
@@ -88,6 +103,37 @@ def test_adoption_is_refused_while_a_blob_has_wrong_bytes(cluster, source, objec
     assert cluster.run("cat", "model/weights", "--pin", "rescue").stdout == b"1"
     invert_byte(*location)
     cluster.run(*ADOPTING_GC)
+
+
+@pytest.mark.parametrize("is_imported_twice", [False, True])
+def test_adoption_is_refused_while_the_checksum_table_of_an_import_has_wrong_bytes(
+    start_cluster, source, tmp_path, is_imported_twice
+):
+    originals = write_tree(tmp_path / "originals", {"weights": os.urandom(20 * MIB)})
+    cluster = start_cluster(
+        "--source",
+        source,
+        f"--import-root={originals}",
+        WITHOUT_BACKGROUND_COLLECTION,
+        host_count=0,
+    )
+    import_command = ("import", "model", originals, "--allow-unversioned")
+    if is_imported_twice:
+        cluster.run(*import_command)
+    else:
+        publish_objects(cluster, {"weights": b"1"})
+    earlier_paths = set(source.glob("datasets/**/*"))
+    cluster.run(*import_command)
+    cluster.run("retention", "model", "--keep", "1")
+    (table_path,) = filter(os.path.isfile, set(source.glob("datasets/**/*")) - earlier_paths)
+    invert_byte(table_path, 0)
+    cluster.run("recover")
+
+    assert "model@2 is unreadable" in cluster.run(*ADOPTING_GC, exit_code=5).stderr
+
+    invert_byte(table_path, 0)
+    assert cluster.run_json(*ADOPTING_GC)["version_count"] == 1
+    cluster.run("verify", "model")
 
 
 def test_adoption_ignores_damage_that_no_other_version_could_replace(cluster, source):
@@ -118,4 +164,16 @@ def test_publish_repairs_a_truncated_pack(cluster, source, tmp_path, is_recovere
 
     cluster.run("retention", "model", "--keep", "1")
     assert cluster.run_json(*ADOPTING_GC)["version_count"] == 1
+    assert cluster.download("model", tmp_path / "output") == objects
+
+
+@pytest.mark.xfail(strict=True, reason="the audit requires every part of a referenced pack")
+def test_publish_repairs_a_pack_that_has_lost_a_part(cluster, source, tmp_path):
+    objects = {f"sample-{index:03}": os.urandom(100_000) for index in range(300)}
+    write_tree(tmp_path / "input", objects)
+    cluster.run("publish", "model", tmp_path / "input")
+    locate_last_byte(cluster, source, "model/sample-299")[0].unlink()
+
+    cluster.run("publish", "model", tmp_path / "input", "--base", "latest")
+
     assert cluster.download("model", tmp_path / "output") == objects
