@@ -10,5 +10,5 @@
 - **Rejected:** A set of all listed keys, which needs memory for each object.
 - **Cost:** None on an ordered store.
 - **Ranges:** A shard sees only its own range, so it can miss that the store is unordered. A tester lost 10 of 20 objects that way on SeaweedFS, since `train/` preceded the boundary `train-4.parquet`.
-  Only such directories differ between the two orders, so the range that they belong to in byte order now lists each by name. That costs a request for each character of a boundary that sorts below the slash.
+  Only such directories differ between the two orders, so the range that they belong to in byte order now lists each by name. That includes the directory of the boundary's own name, which the first fix missed. It costs a request for each boundary, and for each of its characters below the slash.
 - **Tests:** `test_unordered_listings.py`.

@@ -49,12 +49,13 @@ bool IsBelowDirectory(const std::filesystem::path& path, const std::filesystem::
 }
 
 // Returns the directories that follow `boundary` in byte order, but precede it in a store that
-// lists directory by directory: "a/" for "a-b". A range's own listing cannot be trusted with them.
+// lists directory by directory: "a/" for "a-b" and "a". A range's own listing cannot be trusted
+// with them.
 std::vector<std::string> GetAmbiguousDirectories(std::string_view prefix,
                                                  std::string_view boundary) {
   std::vector<std::string> keys;
-  for (size_t length = prefix.size() + 1; length < boundary.size(); ++length) {
-    if (static_cast<unsigned char>(boundary[length]) < '/')
+  for (size_t length = prefix.size() + 1; length <= boundary.size(); ++length) {
+    if (length == boundary.size() || static_cast<unsigned char>(boundary[length]) < '/')
       keys.push_back(std::format("{}/", boundary.substr(0, length)));
   }
   return keys;

@@ -18,7 +18,7 @@ KEYS = [
 def select_entries(query):
     start_after = query.get("start-after", "") * ("continuation-token" not in query)
     keys = [key for key in KEYS if key.startswith(query.get("prefix", ""))]
-    keys = [key for key in keys if key.split("/") > start_after.split("/")]
+    keys = [key for key in keys if key.split("/")[0] > start_after.split("/")[0]]
     if "delimiter" not in query:
         return keys
     return list(dict.fromkeys("".join(key.partition("/")[:2]) for key in keys))
@@ -95,9 +95,12 @@ def test_shard_boundaries_are_refused_for_entries_that_are_out_of_order(run_impo
     assert "byte order" in result.stderr
 
 
-def test_range_has_the_directory_that_is_listed_before_its_boundary(run_import, monkeypatch):
+@pytest.mark.parametrize("boundary", ["en", "en.json"])
+def test_range_has_the_directory_that_is_listed_before_its_boundary(
+    run_import, monkeypatch, boundary
+):
     monkeypatch.setitem(globals(), "KEYS", keys := ["en/0000", "en.json", "fr/0000"])
-    shard = ["--shard-count=1", "--shard-index=0", "--shard-boundaries=en.json"]
+    shard = ["--shard-count=1", "--shard-index=0", f"--shard-boundaries={boundary}"]
     _, cluster = run_import(*shard, "--draft=a", "--attempt=1", "--writer=0", "--commit-writers=0")
     with tidepool.Client(cluster.client_config).open("corpus") as version:
         assert list(version.list_keys()) == sorted(keys)
