@@ -31,7 +31,8 @@ _launched_ranks: weakref.WeakSet[BaseProcess] = weakref.WeakSet()
 def _reset_after_launch() -> None:
     """If the caller's trainer has run in child processes, continue their saves as a new job."""
     variables = find_caller_variables("Trainer.save_checkpoint")
-    launcher = variables["self"].strategy.launcher if variables else None
+    strategy = getattr((variables or {}).get("self"), "strategy", None)
+    launcher = getattr(strategy, "launcher", None)  # The class may be the program's own.
     for rank in getattr(launcher, "procs", []):
         # A forked rank inherits those of an earlier launch.
         if getattr(rank, "_parent_pid", None) == os.getpid() and rank not in _launched_ranks:

@@ -46,6 +46,13 @@ def save_step(dataset, step):
     TorchCheckpointIO().save_checkpoint({"step": step}, f"tidepool://{dataset}/run/last.ckpt")
 
 
+class Trainer:
+    """An application's class whose method has the qualified name of Lightning's."""
+
+    def save_checkpoint(self, dataset, step):
+        save_step(dataset, step)
+
+
 def load_step(root, name="last"):
     return TorchCheckpointIO().load_checkpoint(f"tidepool://{root}/run/{name}.ckpt")["step"]
 
@@ -90,6 +97,12 @@ def test_launching_process_replaces_only_the_files_of_its_ranks(
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
     (tmp_path / "job.py").write_text(LAUNCHING_JOB)
     subprocess.run([sys.executable, "job.py", dataset, strategy], cwd=tmp_path, check=True)
+
+
+def test_application_trainer_class_saves(client, dataset):
+    for step in (1, 2):
+        Trainer().save_checkpoint(dataset, step)
+        assert read_latest_step(client, dataset) == step
 
 
 @pytest.mark.parametrize("remedy", ["load", "remove"])
