@@ -10,6 +10,7 @@ import sys
 from pathlib import Path
 
 from tidepool.client import Client, _parse_version
+from tidepool.draft import get_non_checkpoint_numbers
 from tidepool.errors import (
     ConflictError,
     NotFoundError,
@@ -108,10 +109,17 @@ class Baseline:
                     or fingerprint == read_fingerprint(client, newest_known)
                 )
             return None if is_known else info
-        # Retention may have deleted a successor's checkpoint in favor of its export.
-        if versions and versions[0].number - 1 not in self.numbers | {0}:
+        if versions and self._has_unknown_predecessor(client, versions[0]):
             return next((info for info in reversed(versions) if not info.is_partial), None)
         return None
+
+    def _has_unknown_predecessor(self, client: Client, oldest: VersionInfo) -> bool:
+        """Return whether a deleted version before `oldest` may be a successor's checkpoint."""
+        own_numbers = get_non_checkpoint_numbers(client, oldest.dataset)
+        number = oldest.number - 1
+        while number in own_numbers and number not in self.numbers:
+            number -= 1
+        return number != 0 and number not in self.numbers
 
 
 # A forked child inherits them, since it also inherits the state that it would save.

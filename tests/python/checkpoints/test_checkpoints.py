@@ -449,6 +449,30 @@ def test_job_that_has_saved_replaces_only_its_own_export(client, dataset, tmp_pa
     assert (client.list_versions(dataset) == [export]) == has_successor
 
 
+@pytest.mark.parametrize("has_successor", [False, True])
+@pytest.mark.parametrize("origin", ["empty", "saved", "allow_replacement"])
+def test_deleted_commits_of_the_same_process_do_not_fail_a_save(
+    client, dataset, tmp_path, origin, has_successor
+):
+    if origin == "saved":
+        save_step(dataset, 1)
+    elif origin == "allow_replacement":
+        publish_weights(client, dataset, is_checkpoint=True)
+        CheckpointWriter(dataset).allow_replacement()
+    if has_successor:
+        save_as_another_job(client, dataset, tmp_path, 100)
+    publish_weights(client, dataset)
+    client.set_retention(dataset, 1)
+    commit_evaluation(client, dataset)
+    for step in (2, 3):
+        if has_successor:
+            with pytest.raises(dcp.CheckpointException, match="neither saved nor loaded"):
+                save_step(dataset, step)
+        else:
+            save_step(dataset, step)
+            assert load_steps(client, dataset) == [step]
+
+
 @pytest.mark.parametrize("origin", ["saved", "@latest", "@1", "@2"])
 def test_outdated_job_does_not_replace_its_successors_checkpoint(client, dataset, tmp_path, origin):
     for step in (1, 2):
