@@ -227,6 +227,12 @@ Status CheckSaveIsCurrent(const DatasetState& state, const DraftRecord& draft,
     return version.is_checkpoint && !version.is_partial && version.state < VersionState::kDeleting;
   });
   if (checkpoint == nullptr || checkpoint->number <= draft.expected_version) return {};
+  // A commit without changes inherits `is_checkpoint`, but publishes no new checkpoint.
+  const VersionRecord* expected = FindExpectedVersion(state, draft);
+  if (expected != nullptr && expected->is_checkpoint && !expected->is_partial &&
+      expected->manifest_root_base64 == checkpoint->manifest_root_base64) {
+    return {};
+  }
   return MakeError(ErrorCode::kConflict,
                    "another writer published a checkpoint as version {} during the save",
                    checkpoint->number);

@@ -391,6 +391,28 @@ def test_first_save_after_a_log_write_keeps_a_checkpoint_that_precedes_its_commi
     assert client.list_versions(dataset)[-1].draft == "successor"
 
 
+# With retain_count=1, any concurrent complete version fails a save that would delete it.
+@pytest.mark.parametrize(
+    ("retain_count", "has_successor"), [(0, False), (2, False), (0, True), (1, True)]
+)
+def test_commit_without_changes_does_not_fail_a_concurrent_save(
+    client, dataset, retain_count, has_successor
+):
+    def commit_without_changes():
+        if has_successor:
+            publish_weights(client, dataset, is_checkpoint=True)
+        client.publish(dataset, base="latest").commit()
+
+    publish_weights(client, dataset, is_checkpoint=True)
+    client.set_retention(dataset, retain_count)
+    CheckpointWriter(dataset).allow_replacement()
+    refusal = pytest.raises(dcp.CheckpointException, match="published a checkpoint")
+    with refusal if has_successor else contextlib.nullcontext():
+        save_step(dataset, 1, planner=BlockingSavePlanner(commit_without_changes))
+    with client.open(dataset) as latest:
+        assert (".metadata" in latest) != has_successor
+
+
 def test_log_write_does_not_fail_the_first_save(client, dataset, file_system):
     file_system.pipe(f"{dataset}/log", b"started")
     planner = BlockingSavePlanner(lambda: file_system.pipe(f"{dataset}/log", b"saving"))
