@@ -7,17 +7,17 @@ and those that it has loaded or written since. See journal/design/checkpoint-con
 import contextlib
 import os
 import posixpath
-import weakref
-from multiprocessing.process import BaseProcess
+import sys
 from pathlib import Path
 
-from tidepool._call_stack import find_caller_variables
+from tidepool._call_stack import find_caller_variables, find_code, register_monitor
 from tidepool._checkpoint_baseline import is_first_rank, is_opened_as_latest
 from tidepool.draft import Draft
 from tidepool.errors import ConflictError, NotFoundError, RetryableError
 from tidepool.version import Version
 
 _SUFFIX = ".ckpt"
+_PACKAGES = ("lightning.pytorch", "lightning.fabric", "pytorch_lightning", "lightning_fabric")
 
 type _DirectoryId = tuple[Path, str, str]  # The configuration, the dataset and the directory.
 type _Fingerprint = tuple[int, int]  # A file's size and checksum.
@@ -25,19 +25,22 @@ type _Fingerprint = tuple[int, int]  # A file's size and checksum.
 _baselines: dict[_DirectoryId, set[_Fingerprint]] = {}
 # Each `fit` of a forking strategy is a new job, which continues the saves of an earlier child.
 os.register_at_fork(after_in_child=_baselines.clear)
-_launched_ranks: weakref.WeakSet[BaseProcess] = weakref.WeakSet()
 
 
-def _reset_after_launch() -> None:
-    """If the caller's trainer has run in child processes, continue their saves as a new job."""
-    variables = find_caller_variables("Trainer.save_checkpoint")
-    strategy = getattr((variables or {}).get("self"), "strategy", None)
-    launcher = getattr(strategy, "launcher", None)  # The class may be the program's own.
-    for rank in getattr(launcher, "procs", []):
-        # A forked rank inherits those of an earlier launch.
-        if getattr(rank, "_parent_pid", None) == os.getpid() and rank not in _launched_ranks:
-            _launched_ranks.add(rank)
-            _baselines.clear()
+def _monitor_launches() -> None:
+    """Clear the baselines when Lightning launches ranks, whose saves this process continues.
+
+    A fork hook would miss `ddp_spawn`, and the launching trainer may not exist at the next save.
+    """
+    event = sys.monitoring.events.PY_START
+    if not (tool_id := register_monitor(event, lambda *_: _baselines.clear())):
+        return
+    for package in _PACKAGES:
+        module = sys.modules.get(f"{package}.strategies.launchers.multiprocessing")
+        if base_class := getattr(module, "_MultiProcessingLauncher", None):
+            for launcher_class in (base_class, *base_class.__subclasses__()):
+                if code := find_code(launcher_class.launch):
+                    sys.monitoring.set_local_events(tool_id, code, event)
 
 
 def _get_directory_id(owner: Version | Draft, key: str) -> _DirectoryId:
@@ -62,6 +65,7 @@ def record_lightning_load(version: Version, key: str) -> None:
     variables = find_caller_variables("_load") if key.endswith(_SUFFIX) else None
     if not (variables and "path_or_url" in variables and is_first_rank() and key in version):
         return
+    _monitor_launches()
     if (directory_id := _get_directory_id(version, key)) not in _baselines:
         if is_opened_as_latest(version):
             _baselines[directory_id] = _list_fingerprints(version, key)
@@ -85,7 +89,7 @@ def require_known_file(draft: Draft, key: str) -> None:
     """If the caller is a save of Lightning, refuse to overwrite a file outside the baseline."""
     if not (key.endswith(_SUFFIX) and find_caller_variables("_atomic_save")):
         return
-    _reset_after_launch()
+    _monitor_launches()
     preview = draft.preview()
     if (directory_id := _get_directory_id(draft, key)) not in _baselines:
         _baselines[directory_id] = _list_fingerprints(preview, key)

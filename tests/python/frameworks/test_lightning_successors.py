@@ -41,6 +41,35 @@ if __name__ == "__main__":
     sys.exit("the save has replaced the successor's file")
 """
 
+STAGED_JOB = """
+import gc
+import sys
+import lightning
+from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.demos.boring_classes import BoringModel
+import tidepool
+
+def train_stage(directory, strategy):
+    lightning.Trainer(
+        accelerator="cpu", devices=1 if strategy == "auto" else 2, strategy=strategy,
+        max_epochs=1, logger=False, limit_train_batches=1, limit_val_batches=0,
+        callbacks=ModelCheckpoint(directory, filename="last", enable_version_counter=False),
+    ).fit(BoringModel())
+    gc.collect()
+
+if __name__ == "__main__":
+    dataset, launching_strategy = sys.argv[1:]
+    for strategy in ("auto", launching_strategy, "auto"):
+        train_stage(f"tidepool://{dataset}/run", strategy)
+    with tidepool.publish(dataset, base="latest") as draft:
+        draft.write("run/last.ckpt", b"successor")
+    try:
+        train_stage(f"tidepool://{dataset}/run", "auto")
+    except tidepool.ConflictError:
+        sys.exit(0)
+    sys.exit("the save has replaced the successor's file")
+"""
+
 
 def save_step(dataset, step):
     TorchCheckpointIO().save_checkpoint({"step": step}, f"tidepool://{dataset}/run/last.ckpt")
@@ -91,11 +120,13 @@ def test_job_replaces_only_the_files_of_its_baseline(client, dataset, origin, ha
 
 
 @pytest.mark.parametrize("strategy", ["ddp_fork", "ddp_spawn"])
+@pytest.mark.parametrize("source", [LAUNCHING_JOB, STAGED_JOB], ids=["same_trainer", "new_trainer"])
 def test_launching_process_replaces_only_the_files_of_its_ranks(
-    dataset, tmp_path, monkeypatch, strategy
+    dataset, tmp_path, monkeypatch, strategy, source
 ):
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
-    (tmp_path / "job.py").write_text(LAUNCHING_JOB)
+    (tmp_path / "job.py").write_text(source)
+    monkeypatch.setenv("OMP_NUM_THREADS", "1")  # OpenMP's thread pool does not survive a fork.
     subprocess.run([sys.executable, "job.py", dataset, strategy], cwd=tmp_path, check=True)
 
 
