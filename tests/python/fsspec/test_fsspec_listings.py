@@ -278,3 +278,43 @@ def test_each_listing_of_a_directory_protects_it(file_system, dataset, table, ad
     file_system.ls(table + "/rank", refresh=True)
     file_system.rm(table, recursive=True)
     assert not file_system.exists(table)
+
+
+def append_line(file_system, path):
+    with file_system.open(path, "a") as file:
+        file.write("step\n")
+
+
+@pytest.mark.parametrize("method", ["ls", "copy"])
+@pytest.mark.parametrize("is_written_first", [False, True])
+@pytest.mark.parametrize("is_transaction", [False, True])
+def test_own_appended_file_is_removed(
+    file_system, dataset, table, method, is_written_first, is_transaction
+):
+    if method == "ls":
+        file_system.ls(table)
+    else:
+        file_system.copy(table, f"{dataset}/backup", recursive=True)
+    file_system.pipe(f"{table}/result", b"own")
+    with file_system.transaction if is_transaction else contextlib.nullcontext():
+        if is_written_first:
+            file_system.pipe(f"{table}/train.log", b"header\n")
+        for _ in range(2):
+            append_line(file_system, f"{table}/train.log")
+    file_system.rm(table, recursive=True)
+    assert not fsspec.filesystem("tidepool").exists(table)
+
+
+@pytest.mark.parametrize("is_appended_first", [False, True])
+def test_append_does_not_allow_removal_of_unlisted_content(
+    file_system, table, add_file, is_appended_first
+):
+    file_system.ls(table)
+    if is_appended_first:
+        append_line(file_system, f"{table}/train.log")
+    add_file("table/train.log")
+    for _ in range(2):
+        append_line(file_system, f"{table}/train.log")
+    with pytest.raises(ConflictError, match="list"):
+        file_system.rm(table, recursive=True)
+    assert read_file(f"{table}/train.log") == b"concurrentstep\nstep\n"
