@@ -229,6 +229,7 @@ A listing shows an instance's pinned version, and a change applies to the newest
 An instance keeps the sorted hashes of a listing's entries, for the last 64 patterns of each directory. Its first change below the directory lists that again in the
 draft's base, and only the additional entries stay protected. Without that step, a zarr array that was created in an absent directory could never overwrite its workers' chunks.
 Removals beside a listed entry have their own comparison, at the first of them, because a compaction writes before it removes.
+The chunks of a zarr array have none, because zarr removes a chunk to write the fill value.
 A file is exempt once the instance has found it, or the process has read or written its current content.
 
 That protects equal names, but pyarrow's files can have other names than the existing ones. Its two listings of a destination therefore move the instance to the newest version.

@@ -141,11 +141,15 @@ class _Listing:
             return not _has_key(self.key_hashes, entry_key)
         return _has_key(self.added_hashes, entry_key)
 
-    def omits_removed_key(self, key: str, base: Version) -> bool:
-        """A compaction writes its output before it removes the directory's files."""
+    def omits_removed_key(self, key: str, base: Version, *, is_zarr_key: bool) -> bool:
+        """A compaction writes its output before it removes the directory's files.
+
+        With `is_zarr_key`, the removal writes the fill value, and is checked like a replacement.
+        """
         if self.query.is_lookup:  # As after `exists`, a program may remove its workers' files.
             return False
-        if not (self.query.matches_key(key) and _has_key(self._parent_hashes, _get_parent(key))):
+        is_beside_entry = _has_key(self._parent_hashes, _get_parent(key))
+        if is_zarr_key or not (is_beside_entry and self.query.matches_key(key)):
             return self.omits_key(key)
         if self._removal_hashes is None:
             self._removal_hashes = self._hash_added_entries(base)
@@ -223,7 +227,13 @@ class InstanceListings:
         return listing
 
     def find_omitting_query(
-        self, dataset: str, key: str, get_base: Callable[[], Version], *, is_removal: bool
+        self,
+        dataset: str,
+        key: str,
+        get_base: Callable[[], Version],
+        *,
+        is_removal: bool,
+        is_zarr_key: bool,
     ) -> Query | None:
         """Return the query whose result omitted `key`, if a draft with that base has the file."""
         listings = [
@@ -234,7 +244,11 @@ class InstanceListings:
             directory = listing.query.directory
             if refreshed_directory is not None and len(directory) <= len(refreshed_directory):
                 continue
-            if listing.omits_removed_key(key, get_base()) if is_removal else listing.omits_key(key):
+            if is_removal:
+                is_omitted = listing.omits_removed_key(key, get_base(), is_zarr_key=is_zarr_key)
+            else:
+                is_omitted = listing.omits_key(key)
+            if is_omitted:
                 return listing.query if key in get_base() else None
             if listing.query.find_entry_key(key) == key:
                 break

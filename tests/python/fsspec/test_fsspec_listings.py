@@ -1,12 +1,15 @@
 """Listings and lookups as reads of an instance or a transaction."""
 
 import contextlib
+import subprocess
+import sys
 
 import fsspec
 import pyarrow as pa
 import pyarrow.dataset
 import pyarrow.parquet
 import pytest
+import zarr
 
 from tests.python.fsspec.fsspec_operations import run_in_new_thread, write_url
 from tidepool import ConflictError, InvalidArgumentError
@@ -318,3 +321,19 @@ def test_append_does_not_allow_removal_of_unlisted_content(
     with pytest.raises(ConflictError, match="list"):
         file_system.rm(table, recursive=True)
     assert read_file(f"{table}/train.log") == b"concurrentstep\nstep\n"
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("is_resized", [False, True])
+def test_zarr_driver_removes_its_workers_chunks(table, zarr_format, is_resized):
+    url = f"tidepool://{table}/array"
+    array = zarr.create_array(url, shape=(4,), chunks=(1,), dtype="i4", zarr_format=zarr_format)
+    array[0] = 1
+    array.attrs["initial_chunk_count"] = array.nchunks_initialized
+    worker_program = "import sys, zarr; zarr.open_array(sys.argv[1], mode='r+')[1:] = 2"
+    subprocess.run([sys.executable, "-c", worker_program, url], check=True)
+    if is_resized:
+        array.resize((2,))
+    else:
+        array[:] = 0
+    assert zarr.open_array(url, mode="r")[:].tolist() == ([1, 2] if is_resized else [0] * 4)
