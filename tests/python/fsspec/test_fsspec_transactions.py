@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import functools
 import io
 import multiprocessing
@@ -115,8 +116,12 @@ def test_owner_is_refused_after_another_threads_rollback(file_system, url):
 
 
 def test_owner_writes_after_another_thread_has_ended_its_transaction(file_system, url):
-    run_in_new_thread(file_system.start_transaction().complete, False)
-    write_url(f"{url}/a", b"later")
+    def write_after_rollback():
+        run_in_new_thread(file_system.start_transaction().complete, False)
+        write_url(f"{url}/a", b"later")
+
+    # The context retains the failed transaction, which the zarr tasks of later tests would inherit.
+    contextvars.copy_context().run(write_after_rollback)
     assert read_files(url) == [b"later", b"old"]
 
 
