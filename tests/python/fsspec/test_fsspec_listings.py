@@ -1,12 +1,15 @@
 """Listings and lookups as reads of an instance or a transaction."""
 
 import contextlib
+import subprocess
+import sys
 
 import fsspec
 import pyarrow as pa
 import pyarrow.dataset
 import pyarrow.parquet
 import pytest
+import zarr
 
 from tests.python.fsspec.fsspec_operations import run_in_new_thread, write_url
 from tidepool import ConflictError, InvalidArgumentError
@@ -278,3 +281,59 @@ def test_each_listing_of_a_directory_protects_it(file_system, dataset, table, ad
     file_system.ls(table + "/rank", refresh=True)
     file_system.rm(table, recursive=True)
     assert not file_system.exists(table)
+
+
+def append_line(file_system, path):
+    with file_system.open(path, "a") as file:
+        file.write("step\n")
+
+
+@pytest.mark.parametrize("method", ["ls", "copy"])
+@pytest.mark.parametrize("is_written_first", [False, True])
+@pytest.mark.parametrize("is_transaction", [False, True])
+def test_own_appended_file_is_removed(
+    file_system, dataset, table, method, is_written_first, is_transaction
+):
+    if method == "ls":
+        file_system.ls(table)
+    else:
+        file_system.copy(table, f"{dataset}/backup", recursive=True)
+    file_system.pipe(f"{table}/result", b"own")
+    with file_system.transaction if is_transaction else contextlib.nullcontext():
+        if is_written_first:
+            file_system.pipe(f"{table}/train.log", b"header\n")
+        for _ in range(2):
+            append_line(file_system, f"{table}/train.log")
+    file_system.rm(table, recursive=True)
+    assert not fsspec.filesystem("tidepool").exists(table)
+
+
+@pytest.mark.parametrize("is_appended_first", [False, True])
+def test_append_does_not_allow_removal_of_unlisted_content(
+    file_system, table, add_file, is_appended_first
+):
+    file_system.ls(table)
+    if is_appended_first:
+        append_line(file_system, f"{table}/train.log")
+    add_file("table/train.log")
+    for _ in range(2):
+        append_line(file_system, f"{table}/train.log")
+    with pytest.raises(ConflictError, match="list"):
+        file_system.rm(table, recursive=True)
+    assert read_file(f"{table}/train.log") == b"concurrentstep\nstep\n"
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("is_resized", [False, True])
+def test_zarr_driver_removes_its_workers_chunks(table, zarr_format, is_resized):
+    url = f"tidepool://{table}/array"
+    array = zarr.create_array(url, shape=(4,), chunks=(1,), dtype="i4", zarr_format=zarr_format)
+    array[0] = 1
+    array.attrs["initial_chunk_count"] = array.nchunks_initialized
+    worker_program = "import sys, zarr; zarr.open_array(sys.argv[1], mode='r+')[1:] = 2"
+    subprocess.run([sys.executable, "-c", worker_program, url], check=True)
+    if is_resized:
+        array.resize((2,))
+    else:
+        array[:] = 0
+    assert zarr.open_array(url, mode="r")[:].tolist() == ([1, 2] if is_resized else [0] * 4)
