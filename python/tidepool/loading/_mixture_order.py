@@ -95,8 +95,8 @@ class MixtureOrder:
         return indexes
 
     def list_blocks(self, query: BlockQuery) -> list[range]:
-        starts = self.count_source_samples(Cursor(query.epoch, query.positions.start))
-        ends = self.count_source_samples(Cursor(query.epoch, query.positions.stop))
+        starts = self._count_source_samples(Cursor(query.epoch, query.positions.start))
+        ends = self._count_source_samples(Cursor(query.epoch, query.positions.stop))
         blocks = []
         for source, offset, start, end in zip(
             self.sources, self.list_offsets(), starts, ends, strict=False
@@ -171,7 +171,7 @@ class MixtureOrder:
             )
         return draw
 
-    def count_source_samples(self, cursor: Cursor) -> list[int]:
+    def _count_source_samples(self, cursor: Cursor) -> list[int]:
         counts = count_draws(self._get_draw(cursor), self._weights, self.seed)
         return [
             source.initial_count + count for source, count in zip(self.sources, counts, strict=True)

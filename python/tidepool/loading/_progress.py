@@ -3,7 +3,7 @@
 import copy
 import dataclasses
 import weakref
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 from tidepool._validation import require_at_least
@@ -165,14 +165,6 @@ class Progress:
         return schedule
 
 
-class SourceReader(NamedTuple):
-    """The mixture that has last read a dataset."""
-
-    group: "ProgressGroup"
-    source_index: int
-    declared: Progress | None  # The dataset's, which its `set_epoch` and `load_state_dict` replace.
-
-
 class ProgressGroup:
     """The positions of the loaders of one dataset. `latest` is where a new loader starts."""
 
@@ -181,8 +173,6 @@ class ProgressGroup:
             latest.declare_position()
         self.latest = latest
         self.declared = latest.declared  # Where a `Trainer` starts a new loader.
-        self.sources: Sequence[ProgressGroup] = ()  # Of a mixture's datasets. A copy has none.
-        self.reader: SourceReader | None = None
         self._members: weakref.WeakSet[Progress] = weakref.WeakSet()
 
     def __reduce__(self) -> tuple[Any, ...]:

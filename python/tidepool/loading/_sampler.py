@@ -12,7 +12,6 @@ from tidepool.loading._order import Order
 from tidepool.loading._permutation import convert_range
 from tidepool.loading._progress import Progress, training_positions
 from tidepool.loading._schedule import Cursor, Ranks, Schedule
-from tidepool.loading._source_readers import record_reader, require_unread_sources
 
 # The order is computed for this many samples at a time, which amortizes NumPy's cost for a call.
 _ORDER_CHUNK_SIZE = 4096
@@ -115,8 +114,6 @@ class Sampler:
         schedule = self.create_schedule()
         self.dataset.verify_ranks(schedule.world_size)
         self.get_progress().require_no_successor()
-        if not self.get_progress().is_restored:
-            require_unread_sources(self.dataset.progress_group, self.get_progress())
         progress = self.acquire_progress()
         if progress.is_pass_skipped:
             progress.is_pass_skipped = False
@@ -124,7 +121,6 @@ class Sampler:
         schedule = progress.set_start(schedule)
         if progress.is_restored:
             self.dataset.verify_start(progress.order, schedule.start)
-            record_reader(self.dataset.progress_group)
         progress.move_cursor(schedule.start)
         return Pass(progress.order, schedule, schedule.start)
 
@@ -187,7 +183,6 @@ class Sampler:
             # Before a restore, one rank alone may inspect a batch, and its hooks any number.
             if current.batch_count == 1 and not (current.is_detached or current.is_within_run):
                 self.dataset.verify_start(current.order, current.schedule.start)
-                record_reader(self.dataset.progress_group)
             if not (received := list(itertools.islice(batches, 1))):
                 raise RuntimeError(
                     f"the dataset or collate_fn raised StopIteration at {current.cursor}"

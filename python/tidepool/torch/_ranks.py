@@ -13,7 +13,6 @@ from collections.abc import Iterable
 from typing import Self
 
 import torch.distributed as dist
-from torch.utils.data import get_worker_info
 
 from tidepool.client import connect
 from tidepool.errors import ConflictError, NotFoundError
@@ -48,44 +47,26 @@ def _get_process_ranks() -> Ranks:
 
 
 def open_common_version(path: str, is_split: bool) -> Version:
-    """Open the version that the first rank got at its corresponding open of `path`.
-
-    A dataset with `world_size=1` may be that of all ranks of the only replica, or of one rank
-    alone. Such opens are therefore counted separately from those with `is_split`.
-    """
+    """Open `path`. If ranks split the samples, open the version that the first of them got."""
     client = connect()
-    # A forked worker is no rank, and must not use its parent's connection to the store.
-    if (not is_split and get_worker_info()) or not (job := get_job_store()):
+    if not is_split or not (job := get_job_store()):
         return share_version(path, client.open(path))
-    name = f"open/{path}" if is_split else f"open-unsplit/{path}"
-    prefix = job.get_next_prefix(name)
+    prefix = job.get_next_prefix(f"open/{path}")
     writer_stride = -(-dist.get_world_size() // _MAX_HANDLE_WRITER_COUNT)
-    is_agreeing = is_split and not dist.get_rank() % writer_stride
-    # A rank that reads alone may outlive the rank that hosts the store.
-    suppress_store_exit = contextlib.suppress(*([] if is_split else [dist.DistNetworkError]))
+    is_agreeing = not dist.get_rank() % writer_stride
     # A handle opens the first rank's version even after retention has deleted it.
     try:
         version = client.open(path)
         is_agreeing |= version._resolver_pid is not None
     except NotFoundError:
-        handle = None
-        with suppress_store_exit:
-            remote = job.create_store(job.join_attempt(), prefix).remote
-            if remote.check(["version"]):
-                handle = remote.get("version").decode().split(" ", 1)[1]
-        if not handle:
+        remote = job.create_store(job.join_attempt(), prefix).remote
+        if not remote.check(["version"]):
             raise
-        version = client.open_handle(handle)
+        version = client.open_handle(remote.get("version").decode().split(" ", 1)[1])
     version = share_version(path, version)
-    job.allocate_prefix(name)  # A failed open, which a rank may repeat, does not count.
-    if is_agreeing:
-        with suppress_store_exit:
-            return _agree_on_version(job, prefix, path, version)
-    return version
-
-
-def _agree_on_version(job: JobStore, prefix: str, path: str, version: Version) -> Version:
-    """Return the `version` of the first rank that calls this with `prefix`."""
+    job.allocate_prefix(f"open/{path}")  # A failed open, which a rank may repeat, does not count.
+    if not is_agreeing:
+        return version
     store = job.create_store(job.join_attempt(), prefix)
     value = f"{version.number} {version.handle}"
     while True:
@@ -94,7 +75,7 @@ def _agree_on_version(job: JobStore, prefix: str, path: str, version: Version) -
             return version
         # The first rank may be a dead one, whose successor resolves `path` again.
         try:
-            common_version = version.client.open_handle(handle)
+            common_version = client.open_handle(handle)
         except NotFoundError:
             if not job.wait_for_restart():
                 raise

@@ -23,7 +23,6 @@ class MixtureDataset[Sample](loading.MixtureDataset[Sample], OrderedDataset[Samp
     ) -> None:
         super().__init__(datasets, weights, seed=seed, **options)
         self._has_only_row_groups = all(each._has_row_groups() for each in datasets.values())
-        self.progress_group.sources = [dataset.progress_group for dataset in self._datasets]
 
     def _has_row_groups(self) -> bool:
         return self._has_only_row_groups

@@ -133,20 +133,16 @@ def test_sources_continue_across_epochs_of_the_mixture(version):
         assert source_tokens == read_tokens(create_source(version, name), 1, len(source_tokens))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an evaluation makes the same calls")
 @pytest.mark.parametrize("is_created_first", [False, True])
-def test_second_mixture_of_the_same_datasets_needs_the_state(version, is_created_first):
+def test_second_mixture_continues_the_same_datasets(version, is_created_first):
     sources = {name: create_source(version, name) for name in WEIGHTS}
     first, weights = MixtureDataset(sources, WEIGHTS), {"web": 1, "code": 1}
     early = MixtureDataset(sources, weights)
     tokens = read_tokens(first, 4, 5)
     second = early if is_created_first else MixtureDataset(sources, weights)
-    with pytest.raises(tidepool.ConflictError, match="another mixture has read dataset 'code'"):
-        read_tokens(second, 4, 1)
-    second.load_state_dict(first.state_dict())
-    tokens = select_tokens(tokens + read_tokens(second, 4, 5) + read_tokens(second, 4, 5), "web")
+    tokens = select_tokens(tokens + read_tokens(second, 4, 5), "web")
     assert tokens == read_tokens(create_source(version, "web"), 1, len(tokens))
-    with pytest.raises(tidepool.ConflictError, match="another mixture"):
-        read_tokens(first, 4, 1)
 
 
 @pytest.mark.parametrize("scenario", ["copies", "set_epoch", "equal_weights", "preview"])
