@@ -56,6 +56,16 @@ def record_pass(progress: Progress, schedule: Schedule, *, is_restored: bool) ->
         )
 
 
+def detect_restarted_counter(progress: Progress, epoch: int) -> bool:
+    """Record and return whether a program's first `epoch` after a load precedes the position."""
+    cursor = progress.cursor
+    if progress.is_restored:  # A state from an epoch's last step is at the start of the next one.
+        progress.is_counter_restarted = epoch < cursor.epoch - (not cursor.position)
+    elif progress.is_counter_restarted is None:
+        progress.is_counter_restarted = epoch < progress.epoch
+    return bool(progress.is_counter_restarted)
+
+
 def is_framework_call() -> bool:
     """Return whether Fabric or a `Trainer` is calling `set_epoch`, also through a wrapper."""
     frames = traceback.walk_stack(sys._getframe())

@@ -7,7 +7,12 @@ from typing import Any, NamedTuple
 import torch.utils.data
 
 from tidepool.errors import ConflictError, InvalidArgumentError
-from tidepool.lightning._epoch_counter import apply_counter, is_framework_call, record_pass
+from tidepool.lightning._epoch_counter import (
+    apply_counter,
+    detect_restarted_counter,
+    is_framework_call,
+    record_pass,
+)
 from tidepool.lightning._trainers import (
     count_pending_batches,
     is_trainer_epoch,
@@ -54,19 +59,21 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
         return iter(self._sampler.dataset)  # Raises an error that names the supported uses.
 
     def set_epoch(self, epoch: int) -> None:
-        """Select a program's `epoch`, or apply a framework's epoch counter.
+        """Select a program's `epoch`, or apply a framework's or a restarted epoch counter.
 
         The callback applies a `Trainer`'s own value.
         """
+        is_new_loader = not self._sampler.has_progress()
         if not (self._is_managed() or is_trainer_running() or is_framework_call()):
-            self._restart_epoch(epoch)
-            return
+            progress = self._sampler.acquire_progress(is_replaced=True)
+            if not detect_restarted_counter(progress, epoch):
+                self._restart_epoch(progress, epoch)
+                return
         if self._is_managed() and not is_trainer_epoch(epoch):
             self._sampler.select_epoch(epoch)
         # Lightning calls this on a reloaded loader before any hook, but its state takes precedence.
         if self._is_managed() or (training_positions and self.has_loaded_state()):
             return
-        is_new_loader = not self._sampler.has_progress()
         progress = self._sampler.acquire_progress(is_replaced=True)
         progress.has_trainer, progress.successor = True, None
         self._requires_callback = (epoch > 0 and not is_tuning()) or progress.is_restored
@@ -393,9 +400,8 @@ class TrainerSampler(torch.utils.data.Sampler[int]):
             return 0
         return self._sampler.create_schedule()._replace(start=cursor).count_batches()
 
-    def _restart_epoch(self, epoch: int) -> None:
+    def _restart_epoch(self, progress: Progress, epoch: int) -> None:
         """Select `epoch` as the loader does, but repeat an unfinished pass, as any sampler does."""
-        progress = self._sampler.acquire_progress(is_replaced=True)
         progress.has_trainer, progress.successor = True, None
         self._sampler.select_epoch(epoch)
         if progress.cursor.position and not progress.is_restored:

@@ -1,5 +1,7 @@
 """The running trainers, which the callback registers and a loader's sampler queries."""
 
+import sys
+import traceback
 import weakref
 from typing import Any
 
@@ -37,10 +39,10 @@ def is_trainer_epoch(epoch: int) -> bool:
 def get_trainer_ranks() -> tuple[int, int] | None:
     """Return the data-parallel rank and size of a model-parallel trainer that has not finished.
 
-    An interrupted trainer counts, because its exception hooks count batches and save checkpoints.
+    An interrupted trainer counts only while it runs its exception hooks or saves a checkpoint.
     """
     interrupted = [trainer for trainer in _trainers if trainer.state.status == "interrupted"]
-    for trainer in _list_running_trainers() or interrupted:
+    for trainer in _list_running_trainers() or filter(_is_on_call_stack, interrupted):
         options = trainer.distributed_sampler_kwargs
         if options and options["num_replicas"] != trainer.num_nodes * trainer.num_devices:
             return options["rank"], options["num_replicas"]
@@ -61,6 +63,15 @@ def count_pending_batches(sampler: object) -> int:
         callback.count_pending_batches(sampler)
         for trainer in _list_running_trainers()
         for callback in _list_callbacks(trainer)
+    )
+
+
+def _is_on_call_stack(trainer: Any) -> bool:
+    """Return whether the caller runs within a function of Lightning that operates on `trainer`."""
+    return any(
+        frame.f_globals.get("__name__", "").startswith(("lightning.", "pytorch_lightning."))
+        and frame.f_locals.get("trainer") is trainer
+        for frame, _ in traceback.walk_stack(sys._getframe())
     )
 
 

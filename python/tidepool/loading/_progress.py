@@ -56,6 +56,8 @@ class Progress:
     wrapper_id: int | None = None  # Of the Fabric wrapper that set `counter`.
     is_copied: bool = False  # `cursor` is that of the dataset that `copy` duplicated.
     skipped_epoch: int | None = None  # The latest selected one that precedes the restored `cursor`.
+    # The values of a program's `sampler.set_epoch` restarted after a load. None before the first.
+    is_counter_restarted: bool | None = False
 
     def __getstate__(self) -> dict[str, Any]:
         return vars(self) | {"is_managed": False}  # No trainer would release the copy.
@@ -121,6 +123,7 @@ class Progress:
         self.order, cursor = self.order.parse_state(state)
         self.move_cursor(cursor)
         self.is_restored, self.has_uneven_steps = True, False
+        self.is_counter_restarted = None
         self.declare_position()
 
     def declare_position(self) -> None:

@@ -6,6 +6,7 @@ It resumes from the checkpoint in OUTPUT_DIRECTORY. With PAUSE_STEP, it saves a 
 that step, runs one more step and waits to be killed.
 """
 
+import contextlib
 import functools
 import json
 import os
@@ -28,6 +29,7 @@ def report_batch(step, batch, pause_step):
 
 def run_lightning(loader, checkpoint_path, pause_step, is_tensor_parallel=False, split=None):
     import lightning
+    from lightning.pytorch.callbacks import LambdaCallback
     from lightning.pytorch.plugins.environments import TorchElasticEnvironment
     from lightning.pytorch.strategies import ModelParallelStrategy
 
@@ -47,6 +49,8 @@ def run_lightning(loader, checkpoint_path, pause_step, is_tensor_parallel=False,
             return ForwardingLoader(created) if split == "wrapper" else created
 
         def training_step(self, batch):
+            if split == "interrupted":
+                raise FloatingPointError
             report_batch(self.global_step + 1, batch, pause_step)
             return self.layer(batch.float()).mean()
 
@@ -66,6 +70,16 @@ def run_lightning(loader, checkpoint_path, pause_step, is_tensor_parallel=False,
         max_epochs=EPOCH_COUNT,
         barebones=True,
     )
+    if split == "interrupted":
+
+        def report_batch_count(*_):
+            print(json.dumps({"batch_count": len(DataLoader(loader.dataset, 1))}), flush=True)
+
+        trainer.callbacks.append(LambdaCallback(on_exception=report_batch_count))
+        with contextlib.suppress(FloatingPointError):
+            trainer.fit(Model())
+        report_batch_count()
+        return
     loader_argument = None if is_tensor_parallel else loader
     trainer.fit(
         Model(), loader_argument, ckpt_path=checkpoint_path if checkpoint_path.exists() else None
@@ -121,7 +135,7 @@ def main(framework, version, output_directory, worker_count, pause_step=0):
         "tensor_parallel": functools.partial(run_lightning, is_tensor_parallel=True),
         **{
             split: functools.partial(run_lightning, is_tensor_parallel=True, split=split)
-            for split in ("no_sampler", "wrapper")
+            for split in ("no_sampler", "wrapper", "interrupted")
         },
         "accelerate": run_accelerate,
         "fabric": run_fabric,

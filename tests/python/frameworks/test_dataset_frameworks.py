@@ -256,6 +256,12 @@ def test_lightning_validates_on_all_samples_after_the_sanity_check(version, tmp_
     assert list(model.validation_tokens.values()) == [list(range(SAMPLE_COUNT))] * EPOCH_COUNT
 
 
+def test_interrupted_trainer_supplies_ranks_only_to_its_hooks(version, start_ranks, tmp_path):
+    for process in start_ranks(2, JOB_SCRIPT, "interrupted", version.info.path, tmp_path, 0):
+        reports = [json.loads(line) for line in process.stdout if line.startswith("{")]
+        assert [report["batch_count"] for report in reports] == [SAMPLE_COUNT, SAMPLE_COUNT // 2]
+
+
 @pytest.mark.parametrize("scenario", ["tensor_parallel", "no_sampler", "wrapper"])
 def test_ranks_of_one_tensor_parallel_replica_get_equal_batches(
     version, start_ranks, tmp_path, scenario

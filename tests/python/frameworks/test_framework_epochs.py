@@ -311,6 +311,46 @@ def test_repeated_sampler_epoch_returns_to_a_loaded_state(version, epochs, uses_
         assert take_batches(wrapper if uses_fabric else loader, limit) == epochs[1][2:][:limit]
 
 
+@pytest.mark.parametrize("selects_first_epoch", [False, True])
+@pytest.mark.parametrize(("epoch", "batch_count"), [(0, 2), (1, 2), (2, 0), (2, 2)])
+def test_restarted_sampler_counter_continues_a_loaded_state(
+    version, epochs, selects_first_epoch, epoch, batch_count
+):
+    loader = DataLoader(TokenWindowDataset(version, 1), 4)
+    loader.load_state_dict(create_state(version, epoch, 4 * batch_count))
+    batches = []
+    for counter in range(4 - epoch):
+        if counter or selects_first_epoch:
+            loader.sampler.set_epoch(counter)
+        batches += take_batches(loader, None)
+    assert batches == list(itertools.chain(*epochs[epoch:4]))[batch_count:]
+
+
+def test_inspected_batch_does_not_repeat_a_finished_sampler_epoch(version, epochs):
+    loader = DataLoader(TokenWindowDataset(version, 1), 4)
+    loader.load_state_dict(create_state(version, 2, 0))
+    next(iter(loader))
+    loader.sampler.set_epoch(1)
+    assert take_batches(loader, None) == epochs[2][1:]
+
+
+def test_copy_of_a_restored_dataset_evaluates_with_sampler_epoch_zero(version, epochs):
+    loader = DataLoader(TokenWindowDataset(version, 1), 4)
+    loader.load_state_dict(create_state(version, 2, 0))
+    loader.sampler.set_epoch(2)
+    evaluation = DataLoader(copy.copy(loader.dataset), 4)
+    evaluation.sampler.set_epoch(0)
+    assert len(take_batches(evaluation, None)) == len(epochs[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restored counter may also be 0")
+def test_restarted_sampler_counter_continues_after_the_first_epoch(version, epochs):
+    loader = DataLoader(TokenWindowDataset(version, 1), 4)
+    loader.load_state_dict(create_state(version, 1, 0))
+    loader.sampler.set_epoch(0)
+    assert take_batches(loader, None) == epochs[1]
+
+
 def test_repeated_sampler_epoch_repeats_an_unfinished_pass(version, epochs):
     loader = DataLoader(TokenWindowDataset(version, 1), 4)
     for limit in (2, 1, None):
