@@ -22,10 +22,11 @@ As at ceeaef75, random faults found nothing new. Every find came from reading th
 | Formats and indexes | 3 | 2 |
 | Gateway, exit codes and the lease | 3 | 3 |
 | Loaders | 8 | 8 |
+| Snapshots, marks and shard boundaries | 3 | 1 |
 | The repairs of the baseline, listings and Parquet batches | 7 | 7 |
 
 Most regressions were in the Python layers, and most of those were refusals: a rule that infers a program's intent from its calls also matches a correct program.
-They were found by running ordinary programs against ceeaef75 and the new code side by side. The project's own tests passed throughout. The repairs of the last rows' finds had no further tester.
+They were found by running ordinary programs against ceeaef75 and the new code side by side. The project's own tests passed throughout. The last repairs, and those of the adoption, had no further tester.
 
 ## Changed tests
 
@@ -34,3 +35,5 @@ Testers who had not written them found the changed tests as strict, with these e
 - Thirteen tests of a source outage or a stale pin now have [one etcd member](../bugs/election-during-source-outage-stops-opens.md). Their assertions and timeouts are unchanged, and the two bugs that an election shows have expected failures.
 - `test_save_without_a_baseline…` and `RecordThatArrivesDuringTheMerge…` cover fewer cases.
 - The two tests `test_commit_of_another_key…` became weaker through `allow_replacement()`. The cases that they missed were regressions, and now have their own tests.
+
+The chaos run's S3 client failed once on the gateway's new status 409 for a deleted version. It now records that as `not_found`, like the earlier 404, so the checker still requires that the version was not visible.

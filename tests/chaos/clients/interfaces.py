@@ -18,6 +18,7 @@ from tidepool.errors import ConflictError, create_error
 
 _ERROR_CODES = {
     HTTPStatus.NOT_FOUND: "not_found",
+    HTTPStatus.CONFLICT: "not_found",  # The version is deleted.
     HTTPStatus.SERVICE_UNAVAILABLE: "unavailable",
     HTTPStatus.PRECONDITION_FAILED: "conflict",
 }
