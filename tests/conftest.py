@@ -54,7 +54,9 @@ def start_shared_cluster(tmp_path_factory):
 def cluster(tmp_path_factory):
     """Three hosts that tests share, and so must not disturb. It may import from any tmp_path."""
     with contextlib.contextmanager(yield_cluster_factory)(tmp_path_factory) as start:
-        yield start("--import-root", tmp_path_factory.getbasetemp())
+        # The last snapshot of each test stays, and must not leave later tests without memory.
+        settings = "--set=host.snapshot_memory=1GiB"
+        yield start(settings, "--import-root", tmp_path_factory.getbasetemp())
 
 
 @pytest.fixture(scope="module")

@@ -1,6 +1,7 @@
 #include "reader/checkpoint_saver.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "reader/content.h"
 #include "reader/publisher.h"
@@ -58,15 +59,22 @@ void CheckpointSaver::GenerateState(uint64_t generation, State& state) const {
 
 void CheckpointSaver::PublishStagedState(uint64_t step) {
   const Duration start_time = host_.clock.GetTime();
-  const uint64_t generation = AgreeOnNextGeneration();
-  // Another job may have published to the dataset.
-  if (generation != staged_state_.generation) GenerateState(generation, staged_state_);
-  PublishVersion(host_, dataset_,
-                 {.generation = generation, .job_index = host_.job.job_index, .step = step},
-                 [this](uint64_t object, uint64_t offset, std::span<std::byte> output) {
-                   const std::span source = staged_state_.buffers.at(object);
-                   std::ranges::copy(source.subspan(offset, output.size()), output.begin());
-                 });
+  const auto read_content = [this](uint64_t object, uint64_t offset, std::span<std::byte> output) {
+    const std::span source = staged_state_.buffers.at(object);
+    std::ranges::copy(source.subspan(offset, output.size()), output.begin());
+  };
+  uint64_t generation = AgreeOnNextGeneration();
+  while (true) {
+    // Another job may have published to the dataset.
+    if (generation != staged_state_.generation) GenerateState(generation, staged_state_);
+    const Status status = PublishVersion(
+        host_, dataset_, {.generation = generation, .job_index = host_.job.job_index, .step = step},
+        read_content);
+    if (status) break;
+    // The last commit of a killed job can take effect after its successor's draft has begun.
+    const uint64_t previous_generation = std::exchange(generation, AgreeOnNextGeneration());
+    if (generation == previous_generation) GetValueOrThrow("publish " + dataset_.name, status);
+  }
   if (host_.rank == 0) FinishPublish(host_, spec_, generation, start_time);
 }
 

@@ -18,8 +18,8 @@ Status WriteObjects(const HostContext& host, const std::vector<uint64_t>& object
 
 }  // namespace
 
-void PublishVersion(const HostContext& host, const Dataset& dataset, const VersionLabel& label,
-                    const ContentReader& read_content) {
+Status PublishVersion(const HostContext& host, const Dataset& dataset, const VersionLabel& label,
+                      const ContentReader& read_content) {
   const std::string operation = "publish " + dataset.name;
   const std::vector<uint64_t> generations = dataset.GetObjectGenerations(label.generation);
   std::set<uint64_t> writer_ranks = {0};
@@ -49,11 +49,16 @@ void PublishVersion(const HostContext& host, const Dataset& dataset, const Versi
     std::this_thread::sleep_for(kRefusalRetryDelay);
   }
 
+  Status committed;
   if (host.rank == 0) {
     const std::vector ranks(writer_ranks.begin(), writer_ranks.end());
-    RetryRefusals(operation, [&] { return writer->CommitVersion(ranks); });
+    RetryRefusals(operation, [&] {
+      committed = writer->CommitVersion(ranks);
+      return committed || committed.error().code == ErrorCode::kConflict ? Status() : committed;
+    });
   }
-  host.publish_barrier.WaitForAllHosts();
+  if (host.publish_barrier.ReduceMaximum(committed ? 0 : 1) == 0 || !committed) return committed;
+  return std::unexpected(Error{ErrorCode::kConflict, "the commit of rank 0 has a conflict"});
 }
 
 void FinishPublish(const HostContext& host, const PublishSpec& spec, uint64_t generation,

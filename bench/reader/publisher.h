@@ -15,9 +15,10 @@ inline uint64_t GetWriterRank(const JobSpec& job, uint64_t object_index) {
 
 // Writes the objects that change in `label`'s generation, and commits them on rank 0. Every host of
 // the job calls it with the same `dataset` and `label`, and it returns once the version is visible.
-// It throws on an error that is not retryable.
-void PublishVersion(const HostContext& host, const Dataset& dataset, const VersionLabel& label,
-                    const ContentReader& read_content);
+// Every host gets the error of a commit that conflicts. It throws on any other that is not
+// retryable.
+Status PublishVersion(const HostContext& host, const Dataset& dataset, const VersionLabel& label,
+                      const ContentReader& read_content);
 
 // Runs on rank 0 once a version is visible: records the publish, and applies the retention.
 void FinishPublish(const HostContext& host, const PublishSpec& spec, uint64_t generation,

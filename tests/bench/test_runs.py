@@ -376,3 +376,12 @@ def test_host_list_runs_several_systems_without_an_absent_machine(run_harness):
     for result in results:
         assert (result["host_count"], result["delivered_mib"]) == (4, SMOKE_DELIVERED_MIB)
         assert [fault["kind"] for fault in result["faults"]] == ["partition"]
+
+
+def test_save_is_repeated_after_the_commit_of_another_job(run_harness, tmp_path):
+    """The last commit of a killed job has the same effect, but only in some runs."""
+    text = SMOKE.read_text()
+    scenario = tmp_path / "two_jobs.toml"
+    scenario.write_text(text + text[text.index("[[jobs]]") :].replace('"train"', '"second"'))
+    result = run_harness(scenario, "--loopback", overrides=["source.latency_median_ms=10"])
+    assert result["jobs"].keys() == {"train", "second"}
